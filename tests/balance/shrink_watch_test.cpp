@@ -134,9 +134,40 @@ TEST_F(WatchedLink, OneThatWasFullIsNotKeptOutByAProbeThatCannotFit) {
   EXPECT_FALSE(is_out());
 }
 
-TEST_F(WatchedLink, OneThatNoProbePassesIsTriedByItsTrafficInTheEnd) {
+TEST_F(WatchedLink, OneThatProbesSayNothingOfIsTriedByItsTrafficInTheEnd) {
   reading.stated_rate = 10e6;
   EXPECT_EQ(run(11min, 2, 1), 2);
+}
+
+TEST_F(WatchedLink, OneThatKeepsFailingItsProbesIsNotTriedByItsTraffic) {
+  run(2s, 2, 10);
+  ASSERT_EQ(run(2s, 2, 1), 1);
+  for (int minute = 0; minute < 60; ++minute) {
+    ++reading.probes_failed;
+    EXPECT_EQ(run(1min, 2, 1), 0);
+  }
+  run(1s, 2, 10);
+  EXPECT_FALSE(is_out());
+}
+
+TEST_F(WatchedLink, OneThatUpgradedRoutersCouldShareIsLeftOnlyIfPricesFailAndThenStaysOut) {
+  run(2s, 2, 10);
+  way_round = WayRound::kShort;
+  EXPECT_EQ(run(1500ms, 2, 1), 0);
+  EXPECT_LE(run(10s, 2, 1), 2);
+  EXPECT_EQ(run(5min, 2, 1), 0);
+  EXPECT_TRUE(is_out());
+}
+
+TEST_F(WatchedLink, ALastResortIsOnlyDearerAgainIfItsWayRoundIsTooSmall) {
+  run(2s, 2, 10);
+  stays = 1;
+  run(3s, 2, 1);
+  ASSERT_EQ(watch.remedy(), Remedy::kLastResort);
+  stays = 0.25;
+  way_round = WayRound::kShort;
+  run(5s, 2, 1);
+  EXPECT_EQ(watch.remedy(), Remedy::kDearer);
 }
 
 TEST_F(WatchedLink, StatingTheLowerRateEndsTheVerdict) {

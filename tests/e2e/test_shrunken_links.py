@@ -198,6 +198,19 @@ def test_tcp_stays_on_the_way_round_that_it_fills(network):
 
 
 @pytest.mark.root
+def test_a_link_that_polices_the_lower_effort_class_is_left_until_it_is_mended(network):
+    a, b, _ = build(network, "ab ac bc", mode="legacy")
+    set_capacity(a, b, 100)
+    b.drop_data(a, "ip dscp 1 limit rate over 250 kbytes/second")
+    Stream(a, b, 12)
+    Stream(a, b, 4, tos=1 << 2)
+    wait_for(lambda: a.port(b)["cause"] == "shrunk", "the link to be left", timeout=30)
+    wait_for(lambda: a.port(b)["link"]["probes_failed"] > 0, "a probe to fail", timeout=30)
+    b.mend()
+    wait_for(lambda: a.port(b)["status"] == "up", "the link to return", timeout=30)
+
+
+@pytest.mark.root
 def test_a_link_that_polices_one_class_is_left_until_it_is_mended(network):
     a, b, _ = build(network, "ab ac bc", mode="legacy")
     b.drop_data(a, "ip dscp ef limit rate over 250 kbytes/second")

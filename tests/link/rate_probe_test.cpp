@@ -41,6 +41,22 @@ void order(TwoEnds& pair, const ProbeOrder& probe) {
 
 std::uint64_t passes(const TwoEnds& pair) { return pair.ends[0].count(LinkEvent::kProbesPassed); }
 
+TEST(RateProbe, MustPassInTheLowerEffortClassTooIfTheLinksPaceSqueezedThat) {
+  for (const double class_mbps : {1, 3}) {
+    TwoEnds pair;
+    pair.set_both({.mbps = 7, .queue = 20ms});
+    settle(pair);
+    play(pair, {{5}, {.mbps = 2, .tos = outer_tos(TrafficClass::kLowerEffort)}}, 3s);
+    play(pair, {}, 1s);
+    pair.set_both({});
+    pair.ends[0].fibre.class_mbps[raw(TrafficClass::kLowerEffort)] = class_mbps;
+    order(pair, kOrder);
+    play(pair, {}, 3s);
+    EXPECT_EQ(passes(pair) > 0, class_mbps == 3);
+    EXPECT_EQ(pair.ends[0].count(LinkEvent::kProbesFailed) > 0, class_mbps == 1);
+  }
+}
+
 TEST(RateProbe, LeavesASharedUplinkToTrafficThatFits) {
   for (const unsigned workers : {1, 4}) {
     for (const Duration queue : {5ms, 50ms, 500ms}) {

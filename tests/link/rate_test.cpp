@@ -494,10 +494,7 @@ TEST(Rate, AFullLinkIsNoLimitOnItsOnlyBusyClass) {
   EXPECT_FALSE(has_class_pace);
 }
 
-// A known issue. It may be meant, and leaving the link would move all other classes too.
-TEST(Rate, StillReportsNoLimitOnTheLowerEffortClass) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reports_limit_on(TrafficClass::kLowerEffort)), "reports_limit_on");
-}
+TEST(Rate, ReportsALimitOnTheLowerEffortClass) { EXPECT_TRUE(reports_limit_on(TrafficClass::kLowerEffort)); }
 
 struct Bottleneck {
   const char* name;

@@ -83,6 +83,7 @@ class Player {
   void take(const LoadStory::SetRate& rate) {
     LinkConditions conditions = line({rate.link, 0}).conditions();
     conditions.capacity_mbps = rate.mbps;
+    conditions.queue = rate.queue;
     line({rate.link, 0}).set(conditions);
   }
   void take(const LoadStory::SetLoss& loss) {

@@ -33,6 +33,7 @@ struct LoadStory {
   struct SetRate {
     LinkIndex link = 0;
     double mbps = 0;
+    Duration queue = 50ms;
   };
   // Both ways.
   struct SetLoss {

@@ -3,10 +3,16 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <array>
 
 #include "common/base/invariant.hpp"
 
 namespace plantain {
+namespace {
+
+bool hosts_keep_up(const LinkReading& reading) { return !reading.has_busy_host; }
+
+}  // namespace
 
 void DeliveryLog::note(const LinkReading& reading, Instant now) {
   if (!samples_.empty() && (reading.delivered_bytes < latest().delivered_bytes ||
@@ -77,7 +83,6 @@ double DeliveryLog::shortfall(std::size_t span, std::size_t ago) const {
 bool DeliveryLog::falls_behind(std::size_t span) const {
   // For a round trip after traffic rises, it is only on its way.
   span += latest().round_trip / kShortestReadingInterval;
-  const auto hosts_keep_up = [](const LinkReading& reading) { return !reading.has_busy_host; };
   if (!hosts_keep_up(latest()) || !mostly_delivers_with(span, hosts_keep_up)) return false;
   for (std::size_t ago = 0; ago + kGlance <= span; ++ago) {
     const auto rate = [&](double LinkReading::*count) { return rate_of(count, kGlance, ago); };
@@ -85,6 +90,16 @@ bool DeliveryLog::falls_behind(std::size_t span) const {
       return false;
   }
   return true;
+}
+
+bool DeliveryLog::keeps_failing(std::size_t span) const {
+  span += latest().round_trip / kShortestReadingInterval;
+  if (!hosts_keep_up(latest()) || !mostly_delivers_with(span, hosts_keep_up)) return false;
+  return std::ranges::all_of(std::array{std::size_t{0}, span / 2}, [&](std::size_t ago) {
+    const auto rate = [&](double LinkReading::*count) { return rate_of(count, span / 2, ago); };
+    return !Carriage{rate(&LinkReading::delivered_bytes), shortfall(span / 2, ago)}.is_responsive() &&
+           rate(&LinkReading::repairs) > 0;
+  });
 }
 
 double DeliveryLog::best_glance(std::size_t span) const {

@@ -26,6 +26,7 @@ struct LinkReading {
   bool is_lossy = false;  // And so costed out.
   Duration round_trip{};
   std::uint64_t probes_passed = 0;
+  std::uint64_t probes_failed = 0;
 };
 
 inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) {
@@ -44,7 +45,8 @@ inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) 
           .waits_for_pace = figures.gauges(LinkGauge::kPacedBytes) > 0,
           .waits_for_class_pace = figures.gauges(LinkGauge::kClassPacedBytes) > 0,
           .round_trip = 1us * figures.gauges(LinkGauge::kRoundTripMicroseconds),
-          .probes_passed = figures.events(LinkEvent::kProbesPassed)};
+          .probes_passed = figures.events(LinkEvent::kProbesPassed),
+          .probes_failed = figures.events(LinkEvent::kProbesFailed)};
 }
 
 }  // namespace plantain

@@ -35,6 +35,11 @@ bool sheds(const LinkReading& reading) { return reading.sheds; }
 bool waits_for_pace(const LinkReading& reading) { return reading.waits_for_pace; }
 bool waits_for_class_pace(const LinkReading& reading) { return reading.waits_for_class_pace; }
 
+bool outlasts_prices(const DeliveryLog& log) {
+  return log.is_overrun(kReadingsToPrice, waits_for_pace) ||
+         log.is_overrun(kReadingsToPrice, waits_for_class_pace);
+}
+
 }  // namespace
 
 ProbeOrder probe_for(double rate, double load, double most, double known_rate) {
@@ -44,8 +49,10 @@ ProbeOrder probe_for(double rate, double load, double most, double known_rate) {
 void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
   if (log.latest().stated_rate != stated_rate_) *this = {};
   stated_rate_ = log.latest().stated_rate;
-  // No verdict is for good, whatever keeps probes from passing. If traffic bears it out, it is made again.
-  if (remedy_ != Remedy::kNone && now >= left_ + kMemory) come_back(now);
+  const std::uint64_t failed = log.latest().probes_failed;
+  if (std::exchange(probes_failed_, failed) < failed) borne_out_ = now;
+  // Only where probes say nothing must traffic try the link.
+  if (remedy_ != Remedy::kNone && now >= borne_out_ + kMemory) come_back(now);
   if (!log.covers(kSpan)) return;
   if (remedy_ != Remedy::kNone) {
     review(log, ways, now);
@@ -61,7 +68,7 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
     fails_a_class_ = log.is_overrun(kSpan, waits_for_class_pace) && log.has_refused(kSpan);
     if (fails_a_class_ || has_shrunk(log) || has_shrunk_slightly(log)) consider_leaving(log, ways, now);
   }
-  PLANTAIN_INVARIANT(remedy_ == Remedy::kNone ? probe_.rate == 0 : now < left_ + kMemory);
+  PLANTAIN_INVARIANT(remedy_ == Remedy::kNone ? probe_.rate == 0 : now < borne_out_ + kMemory);
 }
 
 void ShrinkWatch::recall(double rate) {
@@ -89,11 +96,15 @@ bool ShrinkWatch::has_shrunk(const DeliveryLog& log) const {
       log.best_glance(kSpan) < kCollapsedShare * std::max(stated_rate_, proven_rate_))
     return true;
   if (log.falls_behind(kSpan) && log.best_glance(kSpan) < kCollapsedShare * expected_rate()) return true;
+  const double learnt = log.latest().rate == stated_rate_ ? 0 : log.latest().rate;
+  // Behind a slow policer, it can take long to learn any rate.
+  if (learnt == 0 && log.keeps_failing(kLongSpan) &&
+      log.carriage(kLongSpan).delivered < kShrunkShare * proven_rate_)
+    return true;
   if (!log.is_overrun(kSpan, waits_for_pace)) return false;
   // A stated rate also covers headers, repairs and reports.
   if (stated_rate_ > 0 && log.sent_rate(kSpan) >= limit) return false;
   // Hosts that stall leave a sound link partly unused, but teach it no lower rate.
-  const double learnt = log.latest().rate == stated_rate_ ? 0 : log.latest().rate;
   return learnt > 0 ? std::max(learnt, carriage.delivered) < limit : has_collapsed;
 }
 
@@ -114,14 +125,18 @@ void ShrinkWatch::consider_leaving(const DeliveryLog& log, Ways ways, Instant no
     if (way == WayRound::kWorse) return;
     if (way == WayRound::kNone) continue;
     if (way != WayRound::kCleared && now < returned_) return;
+    if (way == WayRound::kShort && remedy == Remedy::kDearer && !log.latest().is_lossy &&
+        !outlasts_prices(log))
+      return;
     remedy_ = remedy;
     before_leaving_ = carriage;
     // TCP offers only what it gets.
     traffic_ = fails_a_class_ ? carriage.lost : std::max(carriage.offered(), log.usual_rate(kReadingsToShow));
-    left_ = last_way_round_ = now;
-    has_passed_ = has_room_beyond_class_ = false;
+    left_ = borne_out_ = last_way_round_ = now;
+    has_passed_ = has_room_beyond_class_ = was_relieved_ = false;
     readings_in_use_ = 0;
     if (way == WayRound::kCleared || now > returned_ + kRelapseWithin) departures_ = DecayingPenalty(kMemory);
+    if (now > returned_ + kRelapseWithin) next_sharing_ = {};
     // A link may dip twice more by chance. After that it is likelier that its probes mislead.
     const double penalty = departures_.value(now);
     departures_.add(penalty > 0 ? std::max(penalty - 1, 2.0) : 1, now);
@@ -137,6 +152,7 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
     if (now > left_ + kTrialTime) departures_ = DecayingPenalty(kMemory);  // No trial has failed.
     return come_back(now + departures_.hold(kTrialTime, kLongestHold, now));
   }
+  if (way == WayRound::kShort && !fails_a_class_ && share(ways, now)) return;
   // The class's limit may be the link's own, which no probe will exceed, unless another class gets more.
   has_room_beyond_class_ |=
       before_leaving_.delivered + kProbedMargin * traffic_ < kProbedShare * stated_rate_ ||
@@ -159,15 +175,15 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
                                 log.latest().queued_bytes > present.delivered * (kSettling / 2 / 1.0s);
   // Later traffic may have come because the way round is full. Prices get time for it, unless the link has
   // shrunk anew.
+  was_relieved_ |= now >= left_ + kSettling && !is_overrun && !stays_backlogged && present.is_responsive();
   const bool awaits_prices =
-      now >= left_ + kTrialTime &&
+      (was_relieved_ || now >= left_ + kTrialTime) &&
       std::max(present.delivered, log.carriage(1).delivered) >= kCollapsedShare * before_leaving_.delivered &&
-      !log.is_overrun(kReadingsToPrice, waits_for_pace) &&
-      !log.is_overrun(kReadingsToPrice, waits_for_class_pace);
+      !outlasts_prices(log);
   const bool has_no_way = now > last_way_round_ + kSettling;
   if (remedy_ == Remedy::kDearer &&
       (has_no_way || (!awaits_prices && (stays_backlogged || (is_overrun && loses_much)))) &&
-      ways(has_no_way ? before_leaving_ : present, Remedy::kLastResort) <= WayRound::kOpen) {
+      ways(has_no_way ? before_leaving_ : present, Remedy::kLastResort) <= WayRound::kShort) {
     remedy_ = Remedy::kLastResort;
     if (!has_no_way) before_leaving_ = present;
     last_way_round_ = now;
@@ -197,6 +213,22 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   wanted.length += fails_a_class_ ? 3 * kProbeLength : departures_.hold(kProbeLength, 3 * kProbeLength, now);
   if (std::abs(wanted.rate - probe_.rate) > wanted.rate / 10 || wanted.is_comparison != probe_.is_comparison)
     probe_ = wanted;
+}
+
+// The traffic may come by no upgraded router after all, and then loses more for some seconds. So that is
+// rare.
+bool ShrinkWatch::share(Ways ways, Instant now) {
+  if (now < next_sharing_) return false;
+  if (remedy_ == Remedy::kDearer) {
+    next_sharing_ = now + kMemory;
+    come_back(now + kTrialTime);
+    return true;
+  }
+  if (ways(before_leaving_, Remedy::kDearer) > WayRound::kShort) return false;
+  next_sharing_ = now + kLongestHold;
+  remedy_ = Remedy::kDearer;
+  was_relieved_ = true;
+  return true;
 }
 
 void ShrinkWatch::come_back(Instant until) {

@@ -45,6 +45,7 @@ class ShrinkWatch {
   bool has_shrunk_slightly(const DeliveryLog& log) const;
   void consider_leaving(const DeliveryLog& log, Ways ways, Instant now);
   void review(const DeliveryLog& log, Ways ways, Instant now);
+  bool share(Ways ways, Instant now);
   // It stays in use until then.
   void come_back(Instant until);
 
@@ -64,9 +65,13 @@ class ShrinkWatch {
   bool fails_a_class_ = false;
   bool has_room_beyond_class_ = false;
   Instant left_ = kNever;
+  Instant borne_out_{};  // When traffic or a probe last showed that it falls short.
+  std::uint64_t probes_failed_ = 0;
   Instant last_way_round_{};
   ProbeOrder probe_;
   bool has_passed_ = false;
+  bool was_relieved_ = false;  // Since it was left.
+  Instant next_sharing_{};
 
   // Of those that soon followed a return. They damp a link that passes probes and fails its traffic, and
   // trials that keep failing.

@@ -37,6 +37,11 @@ bool has_sound_place(ByteView body, std::uint64_t counter) {
           place.back < counter);
 }
 
+// TCP slows down for a loss of under a tenth.
+bool heeds_own_pace(const ClassQueue& queue, unsigned workers) {
+  return queue.refused_lately * workers <= 0.1 * queue.own_pace * (kRefusalSpan / 1.0s);
+}
+
 }  // namespace
 
 InboundStream& DataLink::stream_of(Lane& lane, TrafficClass traffic_class) {
@@ -146,6 +151,10 @@ bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
   figures_.events[LinkEvent::kQueueDrops].add(verdict == QueueVerdict::kDrop);
   const bool is_refused = verdict == QueueVerdict::kMark || verdict == QueueVerdict::kDrop;
   figures_.events[LinkEvent::kBytesRefused].add(is_refused ? record.header.size : 0);
+  if (verdict == QueueVerdict::kDrop) {
+    queue.bytes_refused += record.header.size;
+    queue.refused_lately += record.header.size;
+  }
   due_ = {};
   return verdict != QueueVerdict::kDrop;
 }
@@ -301,7 +310,15 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
     monitor_.note_poll(queue.traffic_class, *outcome, now);
     monitor_.rate->note_poll(queue.traffic_class, now - outcome->sent, now);
     if (is_default) monitor_.silence.note_passed(outcome->sent);
-    if (queue.traffic_class == class_of_probes() && probe_.note_answer(*report.answer, now)) {
+    const RateProbe::Outcome probed = queue.traffic_class == class_of_probes()
+                                          ? probe_.note_answer(*report.answer, now)
+                                          : RateProbe::Outcome::kOpen;
+    if (probed == RateProbe::Outcome::kFailed) figures_.events[LinkEvent::kProbesFailed].add();
+    if (probed == RateProbe::Outcome::kPassed && !ordered_probe_.is_for_limited_class &&
+        probed_class_.which == TrafficClass::kLowerEffort) {
+      squeezed_.forget();
+      order_probe(ordered_probe_);
+    } else if (probed == RateProbe::Outcome::kPassed) {
       figures_.events[LinkEvent::kProbesPassed].add();
       monitor_.rate->lift_pace();
     }
@@ -602,14 +619,23 @@ void DataLink::send_specimen(ClassQueue& queue) {
 }
 
 void DataLink::order_probe(ProbeOrder order) {
+  ordered_probe_ = order;
+  const TrafficClass before = class_of_probes();
   // The class's pace ends some time after its traffic has left.
   if (!order.is_for_limited_class) probed_class_ = {};
-  for (const TrafficClass each : {TrafficClass::kAssured, TrafficClass::kExpedited}) {
+  for (const TrafficClass each :
+       {TrafficClass::kLowerEffort, TrafficClass::kAssured, TrafficClass::kExpedited}) {
     const double pace = order.is_for_limited_class ? monitor_.rate->paces().own[raw(each)] : kUnpaced;
     if (pace != kUnpaced) probed_class_ = {each, pace};
   }
   if (order.rate > 0) order.rate += probed_class_.pace;
+  if (!order.is_for_limited_class && squeezed_.rate() > 0) {
+    probed_class_.which = TrafficClass::kLowerEffort;
+    order.rate = std::min(order.rate, squeezed_.rate() * context_.settings.workers);
+    order.known_rate = 0;
+  }
   probe_.order(order);
+  if (class_of_probes() != before) probe_.start_afresh();
 }
 
 TrafficClass DataLink::class_of_probes() const {
@@ -799,10 +825,17 @@ void DataLink::review() {
     // A limit on the default class is as good as one on the link.
     const bool is_usual = queue.traffic_class == TrafficClass::kDefault && !monitor_.is_quiet(now);
     if (queue.own_pace == kUnpaced ? is_paced : is_usual) paced += queue.stream.queued_bytes();
-    // A lighter class may be meant to be limited, or lose alone on a link that is only full.
-    const bool is_preferred =
-        kClassWeights[raw(queue.traffic_class)] > kClassWeights[raw(TrafficClass::kDefault)];
-    if (queue.own_pace != kUnpaced && is_preferred && !monitor_.is_quiet(now))
+    queue.refused_lately *= std::exp(-((now - last_review_) / 1.0s) / (kRefusalSpan / 1.0s));
+    if (queue.traffic_class == TrafficClass::kLowerEffort) {
+      squeezed_.note(queue.stream.bundler().bytes_closed() + queue.bytes_refused,
+                     is_paced && queue.own_pace == kUnpaced && queue.stream.queue_delay(now) > kLongQueue,
+                     probe_.is_ordered(), now);
+    }
+    // Transfers in a lighter class are meant to make do with what they get.
+    const bool is_owed_more = queue.traffic_class == TrafficClass::kLowerEffort
+                                  ? !heeds_own_pace(queue, context_.settings.workers)
+                                  : queue.traffic_class != TrafficClass::kDefault;
+    if (queue.own_pace != kUnpaced && is_owed_more && !monitor_.is_quiet(now))
       paced_apart += queue.stream.queued_bytes();
   });
   const std::uint64_t bytes = figures_.events(LinkEvent::kBytesSent);

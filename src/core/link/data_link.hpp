@@ -12,6 +12,7 @@
 #include "core/link/link_rest.hpp"
 #include "core/link/overload_watch.hpp"
 #include "core/link/rate_probe.hpp"
+#include "core/link/squeezed_class.hpp"
 #include "core/link/witness.hpp"
 #include "core/wire/replay_window.hpp"
 
@@ -173,6 +174,8 @@ class DataLink {
   ReportBudget budget_;
   std::vector<std::unique_ptr<Lane>> lanes_;  // This worker's own comes first.
 
+  ProbeOrder ordered_probe_;
+  SqueezedClass squeezed_;
   RateProbe probe_;
   struct {
     TrafficClass which = TrafficClass::kDefault;

@@ -12,7 +12,7 @@ std::string_view to_string(DatagramDrop reason) {
 std::string_view to_string(LinkEvent event) {
   return name_of(event, "datagrams_sent", "bytes_sent", "reports_sent", "repairs", "queue_drops",
                  "queue_marks", "quiet_spells", "inquiries", "size_reductions", "burst_reductions",
-                 "bytes_refused", "probes_passed", "ecn_failures", "marks_ignored");
+                 "bytes_refused", "probes_passed", "probes_failed", "ecn_failures", "marks_ignored");
 }
 
 double LinkFigures::rate(double configured_mbps) const {

@@ -31,6 +31,7 @@ enum class LinkEvent : std::uint8_t {
   kBurstReductions,  // And segmented sends of a size that it had carried.
   kBytesRefused,     // Of the packets that a queue dropped or marked.
   kProbesPassed,
+  kProbesFailed,
   kEcnFailures,   // Times that the underlay seemed to drop what is ECN-capable.
   kMarksIgnored,  // Datagrams that came with an ECN mark while the underlay's marks meant nothing.
   kCount
@@ -48,7 +49,7 @@ enum class LinkGauge : std::uint8_t {
   kQueuedBytes,
   kPacedBytes,       // Of those, what waits for a pace that the whole link has found. A busy host ends such a
                      // pace.
-  kClassPacedBytes,  // And what waits for the own pace of a class heavier than the default.
+  kClassPacedBytes,  // And what waits for the own pace of a class other than the default.
   kBufferBytes,
   kSentBytesPerSecond,
   kDeliveredBytes,    // In this session.

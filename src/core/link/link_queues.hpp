@@ -14,6 +14,8 @@
 
 namespace plantain {
 
+inline constexpr Duration kRefusalSpan = 500ms;
+
 struct ClassQueue {
   OutboundStream stream;
   TrafficClass traffic_class;
@@ -21,6 +23,8 @@ struct ClassQueue {
   double own_pace = kUnpaced;
   bool is_guarded = false;  // A packet must be judged before it joins.
   bool is_overfull = false;
+  std::uint64_t bytes_refused = 0;
+  double refused_lately = 0;        // Of those, in about the last kRefusalSpan.
   Pie pie;                          // Of this class in all workers,
   std::size_t bytes_elsewhere = 0;  // so it counts the others' queues too.
   Turn poll_turn;

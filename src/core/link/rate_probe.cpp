@@ -36,22 +36,24 @@ void RateProbe::note_sent(const Poll& poll, std::size_t bytes, Instant now) {
   due_ = std::max(due_, now - kJitter) + gap_;
 }
 
-bool RateProbe::note_answer(const PollAnswer& answer, Instant now) {
+RateProbe::Outcome RateProbe::note_answer(const PollAnswer& answer, Instant now) {
   const auto difference = [](std::uint32_t a, std::uint32_t b) { return static_cast<std::int32_t>(a - b); };
-  const std::uint32_t missed = std::exchange(missing_, answer.poll.number - answer.polls_heard);
-  if (const int turned_up = difference(missed, missing_); turned_up > 0 && is_ordered())
+  const std::uint32_t missing = answer.poll.number - answer.polls_heard;
+  const std::uint32_t missed = std::exchange(missing_, missing).value_or(missing);
+  if (train_ && !train_->missing_before) train_->missing_before = missing;
+  if (const int turned_up = difference(missed, missing); turned_up > 0 && is_ordered())
     reordering_ = std::clamp<Duration>(kJitter + 2 * turned_up * gap_, reordering_, kStall);
-  if (!train_ || difference(answer.poll.number, train_->first_poll) < 0) return false;
+  if (!train_ || difference(answer.poll.number, train_->first_poll) < 0) return Outcome::kOpen;
   const Instant sent{Duration(answer.poll.stamp)};
   train_->least_delay = std::min(train_->least_delay, now - sent);
-  const Duration lost = std::max(difference(missing_, train_->missing_before) * gap_ - reordering_, 0ns);
+  const Duration lost = std::max(difference(missing, *train_->missing_before) * gap_ - reordering_, 0ns);
   const Duration allowed = std::max(kJitter, reordering_) + length_ / 10;
   const Duration behind = lost + (now - sent) - train_->least_delay;
   const bool fails = behind > allowed || lost > length_ / 10;
   const bool is_certain = fails && lost > 0ns;  // A stall loses nothing.
   train_->behind_since = fails ? std::min(train_->behind_since, sent) : kNever;
   const bool has_ended = !is_sending() && difference(answer.poll.number, train_->last_poll) >= 0;
-  if (!has_ended && !is_certain && sent - kStall < train_->behind_since) return false;
+  if (!has_ended && !is_certain && sent - kStall < train_->behind_since) return Outcome::kOpen;
 
   const bool is_over = fails ? is_certain || is_second_try_ : length_ >= order_.length;
   is_second_try_ = fails && !is_over;
@@ -59,7 +61,8 @@ bool RateProbe::note_answer(const PollAnswer& answer, Instant now) {
   const int growth = behind * kGrowth > allowed ? 2 : kGrowth;
   if (!is_second_try_) length_ = is_over ? 0ns : std::min(growth * length_, order_.length);
   train_.reset();
-  return is_over && !fails;
+  if (!is_over) return Outcome::kOpen;
+  return fails ? Outcome::kFailed : Outcome::kPassed;
 }
 
 }  // namespace plantain

@@ -14,25 +14,32 @@ namespace plantain {
 
 class RateProbe {
  public:
+  enum class Outcome : std::uint8_t { kOpen, kPassed, kFailed };
+
   // A rate of 0 ends it. Another rate applies from the next train.
   void order(const ProbeOrder& order) {
     if (std::exchange(order_, order).is_comparison == order.is_comparison && is_ordered()) return;
     train_.reset();
     length_ = reordering_ = {};
   }
+  // For another class, whose polls are counted apart.
+  void start_afresh() {
+    order(std::exchange(*this, {}).order_);
+    missing_.reset();
+  }
   bool is_ordered() const { return order_.rate > 0; }
   bool is_comparison() const { return order_.is_comparison; }
 
   Instant due() const { return is_sending() && is_ordered() ? due_ : kNever; }
   void note_sent(const Poll& poll, std::size_t bytes, Instant now);
-  // Takes every answer in the probe's class. Returns whether the longest train has just passed.
-  bool note_answer(const PollAnswer& answer, Instant now);
+  // Takes every answer in the probe's class. It passes with the longest train, and fails with any.
+  Outcome note_answer(const PollAnswer& answer, Instant now);
 
  private:
   struct Train {
     double rate;
     std::uint32_t first_poll;
-    std::uint32_t missing_before;
+    std::optional<std::uint32_t> missing_before;
     std::uint32_t last_poll = 0;
     Duration sent{};
     Duration least_delay = Duration::max();
@@ -48,7 +55,7 @@ class RateProbe {
   bool is_second_try_ = false;
   Instant due_{};
   std::optional<Train> train_;
-  std::uint32_t missing_ = 0;  // Of all polls so far.
+  std::optional<std::uint32_t> missing_ = 0;  // Of all polls so far.
 };
 
 }  // namespace plantain
