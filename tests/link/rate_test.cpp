@@ -283,14 +283,14 @@ TEST(Rate, ALimitOnALighterClassHoldsBackNoHeavierOne) {
   }
 }
 
-TEST(Rate, OnlyALimitOnAHeavyClassIsAFaultOfTheLink) {
+TEST(Rate, AFloodedLimitOnAnyClassButTheDefaultIsReportedApart) {
   for (const TrafficClass limited :
        {TrafficClass::kAssured, TrafficClass::kDefault, TrafficClass::kLowerEffort}) {
     TwoEnds pair;
     pair.ends[0].fibre.class_mbps[raw(limited)] = 1;
     play(pair, {{.mbps = 20, .tos = kVoiceTos}, {.mbps = 3, .tos = outer_tos(limited)}}, 6s);
     ASSERT_GT(pair.ends[0].gauge(LinkGauge::kQueuedBytes), 10'000U);
-    EXPECT_EQ(pair.ends[0].gauge(LinkGauge::kClassPacedBytes) > 0, limited == TrafficClass::kAssured);
+    EXPECT_EQ(pair.ends[0].gauge(LinkGauge::kClassPacedBytes) > 0, limited != TrafficClass::kDefault);
   }
 }
 
