@@ -9,7 +9,7 @@
 | Excused a pair from leaving a risk group, and counted it nowhere | Only pairs with no two links were counted | `sharing_risk` counts it |
 
 **Tests.** `DowngradedRoute.IsNotJudgedIfTheSearchGivesUp`, `Outage.ASoundLinkThatItsRouterMakesDearerIsAFalseAlarmToo` and `Spreading.CatchesTwoPathsInOneTrench…`.
-The search gave up in none of 1,000 drawn schedules.
+The search then gave up on one drawn schedule in 600 with transfers, a long ladder just after its start. It now tries the most promising link first, and counts no way that passes the source again (`Mixtures.AFewTriesSettle…`).
 
 `test_an_idle_router_makes_no_martians` read the kernel's log with nothing to show that a martian would appear there. It now sends one.
 

@@ -50,5 +50,23 @@ TEST(Mixtures, TheSearchFindsExactlyThePortsThatTryingEachDoes) {
   EXPECT_GT(std::ranges::min(answers), 400);
 }
 
+// As just after a start, when any link may have seemed down.
+TEST(Mixtures, AFewTriesSettleEachHopOnALadderOfUncertainLinks) {
+  const Topology topology = topology_of(
+      "ab bc cd de ef fg gh hi ij jk kl lm no op pq qr rs st tu uv vw wx xy yz "
+      "an bo cp dq er fs gt hu iv jw kx ly mz");
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+    Random random(seed);
+    CostRanges costs(topology.links().size());
+    for (auto& sides : costs) sides.fill({1 + random.below(20), kFar});
+    const RouterIndex source = random.below(13);
+    const RouterIndex destination = 13 + random.below(13);
+    for (const LinkIndex link : topology.links_of(source)) {
+      const LinkEnd hop = end_at(topology, link, source);
+      EXPECT_EQ(begins_a_default_route(topology, costs, hop, destination, 30), true) << "seed " << seed;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace plantain

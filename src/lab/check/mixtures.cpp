@@ -18,7 +18,12 @@ class Search {
         costs_(std::move(costs)),
         source_(router_at(topology, hop)),
         destination_(destination),
-        least_(distances_to(topology, costs_, &CostRange::lowest, destination)),
+        least_(distances_from(topology, destination,
+                              [&](LinkEnd end) {
+                                return router_at(topology, end) == source_
+                                           ? kFar
+                                           : costs_[end.link][end.far().side].lowest;
+                              })),
         mixtures_left_(max_mixtures) {
     // A lower port wins a tie (T3).
     for (const LinkIndex link : topology.links_of(source_).first(raw(port_at(topology, hop)) - 1)) {
@@ -65,6 +70,11 @@ class Search {
         }
       }
     }
+    // The most promising first, or a ladder's side roads take all the tries.
+    std::ranges::sort(uncertain, {}, [&](LinkEnd end) {
+      return best[router_at(topology_, end)] + costs_[end.link][end.side].lowest +
+             least_[router_at(topology_, end.far())];
+    });
     return std::ranges::any_of(
         uncertain, [&](LinkEnd end) { return leads_on_by(end, best[router_at(topology_, end)]); });
   }
@@ -73,7 +83,7 @@ class Search {
   CostRanges costs_;
   RouterIndex source_;
   RouterIndex destination_;
-  std::vector<std::uint64_t> least_;
+  std::vector<std::uint64_t> least_;  // To the destination, without passing the source again.
   int mixtures_left_;
 };
 
