@@ -14,7 +14,7 @@ TOO_LATE_S = 0.5  # such a packet may count as lost
 
 class Stream:
     def __init__(self, network: StockNetwork, kind: str, source: int, destination: int,
-                 size: int = 100) -> None:
+                 size: int = 100, flows: int = FLOWS) -> None:
         self.size = size
         self.sent_at: list[float] = []
         self.delays: dict[int, float] = {}  # by number
@@ -25,13 +25,13 @@ class Stream:
         self._sink.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 8 << 20)
         self._sink.bind((customer_address(kind, destination), 0))
         with network.customers[source].entered():
-            self._flows = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(FLOWS)]
+            self._flows = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(flows)]
 
     def send(self) -> None:
         number = len(self.sent_at)
         payload = struct.pack("I", number).ljust(self.size)
         self.sent_at.append(time.time())
-        self._flows[number % FLOWS].sendto(payload, self._sink.getsockname())
+        self._flows[number % len(self._flows)].sendto(payload, self._sink.getsockname())
 
     def receive(self) -> None:
         with suppress(BlockingIOError):

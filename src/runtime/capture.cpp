@@ -22,13 +22,16 @@ constexpr std::uint32_t kPriority = 32'765;
 constexpr std::uint32_t kLookupPriority = 1;
 constexpr const char* kFromTheHost = "lo";
 
+// As to kLinkMark.
+enum class Marks : std::uint8_t { kAny, kUnmarked, kMarked };
+
 struct Selector {
   IpFamily family{};
   std::string interface = kFromTheHost;
   std::optional<IpAddress> source;
   // The first and last, or none. For the host's own ICMP, Linux matches a rule's ports against type and code.
   std::array<std::uint8_t, 2> icmp_types{};
-  bool skips_marked = false;  // With kLinkMark.
+  Marks marks{};
 
   std::uint32_t priority() const {
     return icmp_types[0] == lookup_icmp_type(family) ? kLookupPriority : kPriority;
@@ -65,7 +68,8 @@ Rules routers_rules() {
     if (!family || attributes.byte(FRA_PROTOCOL) != kCaptureProtocol) return;
     Selector selector{*family, attributes.text(FRA_IIFNAME)};
     if (attributes[FRA_SRC] != nullptr) selector.source = attributes.address(FRA_SRC, *family);
-    selector.skips_marked = attributes.word(FRA_FWMASK) == kLinkMark;
+    if (attributes.word(FRA_FWMASK) == kLinkMark)
+      selector.marks = attributes.word(FRA_FWMARK) != 0 ? Marks::kMarked : Marks::kUnmarked;
     if (const ByteView bytes = attributes.bytes(FRA_DPORT_RANGE);
         bytes.size() >= sizeof(fib_rule_port_range)) {
       const auto ports = load<fib_rule_port_range>(bytes.data());
@@ -94,8 +98,8 @@ void change_rule(int type, const Selector& selector, const Lookup& lookup) {
   if (lookup.skipped_group != 0) require(nla_put_u32(message, FRA_SUPPRESS_IFGROUP, lookup.skipped_group));
   if (lookup.shortest != 0) require(nla_put_u32(message, FRA_SUPPRESS_PREFIXLEN, lookup.shortest - 1));
   if (selector.source) request.put(FRA_SRC, *selector.source);
-  if (selector.skips_marked) {
-    require(nla_put_u32(message, FRA_FWMARK, 0));
+  if (selector.marks != Marks::kAny) {
+    require(nla_put_u32(message, FRA_FWMARK, selector.marks == Marks::kMarked ? kLinkMark : 0));
     require(nla_put_u32(message, FRA_FWMASK, kLinkMark));
   }
   if (const auto [first, last] = selector.icmp_types; first != 0) {
@@ -169,6 +173,11 @@ std::vector<Lookup> lookups_from_device(RouterId router, std::uint32_t followed,
   return {{outward_bypass_of(router)}, {kMainTable, 1, group},         {hidden_main_table_of(router), 1},
           {own_hops_table_of(router)}, {followed, 0, group},           {own_exits_table_of(router)},
           {kMainTable, 0, group},      {hidden_main_table_of(router)}, {has_filter ? followed : 0}};
+}
+
+// A neighbour that roams may be at any address, so no route can be left out of the main table for it.
+std::vector<Lookup> lookups_for_links(RouterId router) {
+  return {{kMainTable, 0, capture_table_of(router)}, {hidden_main_table_of(router)}};
 }
 
 bool holds_in_order(const std::vector<Lookup>& found, const std::vector<Lookup>& wanted) {
@@ -354,7 +363,7 @@ void Capture::keep(int device) {
   for (auto& [family, table] : lengths_) lengths[family] = table.read_on();
   Rules rules;
   for (Selector selector : selectors_for(wanted, destinations)) {
-    selector.skips_marked = is_beside_igp() || selector.source;
+    if (is_beside_igp() || selector.source) selector.marks = Marks::kUnmarked;
     const TableLengths::Lengths& found = lengths[selector.family];
     const unsigned shortest = found.empty() ? IpAddress{selector.family}.bits() : *found.begin();
     rules[selector] = is_beside_igp() ? lookups_beside_igp(router_, found)
@@ -362,8 +371,14 @@ void Capture::keep(int device) {
   }
   // The router may choose this host's own exit for what the host sends, so the host must take that back.
   has_lifted_source_check_ = accept_own_sources(*interface, tables_.follow_table.has_value());
+  const bool spares_links = tables_.install_table == kMainTable && settings_.is_on();
+  if ((spares_links || tables_.follow_table) && interface->group != capture_table_of(router_))
+    set_group(device, capture_table_of(router_));
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    if (spares_links && (family == IpFamily::kV4 || interface->has_ipv6))
+      rules[{.family = family, .marks = Marks::kMarked}] = lookups_for_links(router_);
+  }
   if (const auto followed = tables_.follow_table) {
-    if (interface->group != capture_table_of(router_)) set_group(device, capture_table_of(router_));
     rules[{IpFamily::kV4, interface->name}] =
         lookups_from_device(router_, *followed, has_reverse_path_filter());
     if (interface->has_ipv6)

@@ -1,7 +1,7 @@
 // Copies the main table's routes that a route by the device hides there, as an installed one may.
 //
-// Packets from the device pass over such a route, but Linux then goes on to the next table, not to a shorter
-// prefix (see Capture).
+// Links' datagrams and packets from the device pass over such a route, but Linux then goes on to the next
+// table, not to a shorter prefix (see Capture).
 #pragma once
 
 #include "common/base/ids.hpp"

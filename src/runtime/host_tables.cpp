@@ -36,7 +36,7 @@ bool HostTables::update(int device) {
       return has_news;
     bypass_ = std::make_unique<DiscardBypass>(router_, device, main(),
                                               followed_ ? &followed_->routes() : nullptr, captured_);
-    if (main_ && followed_) hidden_ = std::make_unique<HiddenMainRoutes>(router_, device, *main_);
+    if (main_) hidden_ = std::make_unique<HiddenMainRoutes>(router_, device, *main_);
     std::vector<IpPrefix> all;
     for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) main().exits().list_within({{family}}, all);
     for (const IpPrefix& prefix : all) changes.emplace_back().prefix = prefix;

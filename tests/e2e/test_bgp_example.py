@@ -261,3 +261,23 @@ def test_the_default_source_check_admits_a_customer_at_its_backup_circuit(border
     borders.edit("edge", 'source_check = "off"', "")
     borders.routers["edge"].run("reload")
     expect_owed(borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1), {"first": 40}, {})
+
+
+@known_issue("a stop removes the routes by which FRR resolves its next hops")
+@pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
+def test_a_quick_restart_leaves_frrs_table_as_it_was(borders, tmp_path):
+    """FRR takes seconds to remove a full table and write it again. Its default routes are back sooner."""
+    def has_lost_routes():
+        return re.search(rf"^Deleted {HALVES['first'][0]} .*table 102", notices.read_text(), re.M) is not None
+
+    wait_until_all_is_well(borders)
+    with open(notices := tmp_path / "notices", "w") as file:
+        borders.spawn("edge", "ip", "monitor", "route", stdout=file)
+    for _ in range(3):  # A busy FRR may sleep through one.
+        borders.routers["edge"].stop()
+        time.sleep(0.3)
+        borders.start("edge")
+        wait_until_all_is_well(borders)
+        if has_lost_routes():
+            break
+    expect_owed(has_lost_routes(), False, True)

@@ -1,5 +1,6 @@
 """Known issues of borders. Each test asserts what is owed, and is expected to fail."""
 import sys
+import time
 
 import pytest
 
@@ -7,7 +8,7 @@ from borders import CUSTOMER, NEAR_NORTH
 from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_bgp_tables import INTERNET, borders, leaves_by, route
-from test_links_through_the_network import TUNNEL
+from test_links_through_the_network import TUNNEL, tunnelled_link
 from test_tun_device import two_hosts
 from test_wrong_exits import enter_at_south
 from wired_hosts import endpoint
@@ -44,3 +45,14 @@ def test_a_stopped_border_gives_none_of_the_backbones_packets_to_a_route_of_midd
              "the rules")
     borders.routers["south"].stop()
     expect_owed(borders.send("customer", CUSTOMER[0], NEAR_NORTH[0]), {}, {"second": 40})
+
+
+@known_issue("the router can neither read the tunnel's packets nor ask where it ends")
+def test_an_encrypting_tunnel_carries_no_link_through_a_device_that_the_main_table_leads_to(network):
+    hosts, a = tunnelled_link(network, "encrypted")
+    for n, host in enumerate(hosts):
+        host.sh(f"ip route del 10.{2 - n}.255.1")
+    time.sleep(1)
+    before = hosts[0].bytes_sent("pl0")
+    time.sleep(1)
+    expect_owed(hosts[0].bytes_sent("pl0") > before and a.port(2)["status"] != "down", False, True)

@@ -266,7 +266,8 @@ def test_a_box_with_many_routes_behind_a_discarding_default_resumes_at_once_and_
     network.run_in(FIRST, "ip -batch -", "".join(["route add unreachable default\n", *many]))
     network.run_in(FIRST, "ip route add 1.1.1.1 dev cust1")
     upgrade(network, FIRST, patient)
-    upgrade(network, SECOND, lambda text: patient(text).replace('["172', '["0.0.0.0/0", "172.18.0.0/24", "172'))
+    upgrade(network, SECOND,
+            lambda text: patient(text).replace('["172', '["0.0.0.0/0", "172.18.0.0/24", "172'))
     wait_for(is_captured, "the capture")
     router = network.plantainds[FIRST]
     for _ in range(2):
@@ -334,6 +335,6 @@ def test_boxes_carry_the_jumbo_packets_that_the_igp_did(start):
         with network.customers[router].entered():
             subprocess.run(["ip", "link", "set", "cust1", "mtu", "9000"], check=True)
     wait_for(lambda: is_carried(network, SECOND, FIRST), "the way back")
+    near, far = (stock.customer_address(stock.CARRIED, router) for router in (FIRST, SECOND))
     with network.customers[FIRST].entered():
-        subprocess.run(["ping", "-Mdo", "-s8000", "-c1", "-w10", stock.customer_address(stock.CARRIED, SECOND),
-                        "-I", stock.customer_address(stock.CARRIED, FIRST)], check=True)
+        subprocess.run(["ping", "-Mdo", "-s8000", "-c1", "-w10", "-I", near, far], check=True)

@@ -255,3 +255,26 @@ def test_a_hidden_exit_may_select_by_source(borders):
     assert borders.send("customer", CUSTOMER[1], NEAR_NORTH[1]) == {"second": 40}
     borders.hosts["south"].sh(f"ip route del 3fff::/20 from {CUSTOMER[1]} table 102")
     wait_for(lambda: not copies(), "no copy")
+
+
+@pytest.mark.parametrize("own, far, roamer, aggregate", [
+    ("192.0.2.0/31", "192.0.2.1/31", "198.51.100.2", "198.51.0.0/16"),
+    ("fd00:1::/127", "fd00:1::1/127", "3fff:1::2", "3fff::/20")], ids=["ipv4", "ipv6"])
+def test_no_route_that_is_installed_in_the_main_table_takes_a_roaming_link(network, own, far, roamer,
+                                                                           aggregate):
+    hosts, fixed = (Host(network), Host(network)), own.split("/")[0]
+    hosts[0].wire(hosts[1], "wire", own, far)
+    hosts[0].sh(f"ip route add default via {far.split('/')[0]}")
+    hosts[1].sh(f"ip address add {roamer} dev lo; ip address add fe80::2/64 dev wire")
+    a = network.add("a", listen=endpoint(fixed), access={"tun": "pl0"}, capture={"circuits": ["cust1"]},
+                    kernel={"install_table": 254})
+    b = network.add("b", listen=endpoint(roamer), prefixes=[aggregate])
+    ports = network.link(a, b)
+    ports[0].update(neighbor="any", neighbor_id=b.number)
+    ports[1]["neighbor"] = endpoint(fixed)
+    for host, router in zip(hosts, (a, b)):
+        router.start(wrapper=host.wrapper)
+    wait_for(lambda: all(way in hosts[0].sh(f"ip route get {roamer} from {fixed} mark {mark}")
+                         for way, mark in [("dev pl0", 0), ("dev wire", 0x20), ("dev pl0", 0)]), "the routes")
+    time.sleep(1.5)
+    assert a.port(1)["status"] == "up" and a.port(1)["counters"]["times_down"] == 0

@@ -118,7 +118,9 @@ void apply(IgpConfig igp, const std::set<std::string>& stated, RouterConfig& con
   if (!has_marker(config.router.id, igp))
     throw InputError("the markers of [igp] have no room for so many routers");
   if (std::exchange(config.igp, igp)) return;
-  apply(InventoryEntry{.listen = Endpoint{.port = config.listen.port}, .source_check = SourceCheck::kOff},
+  apply(InventoryEntry{.listen = Endpoint{.port = config.listen.port},
+                       .largest_packet = kLargestJumbo,
+                       .source_check = SourceCheck::kOff},
         config);
   config.router.fast_reroute = true;
 }
