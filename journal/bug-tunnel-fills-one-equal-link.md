@@ -6,3 +6,22 @@
 - **Fix.** Rule I8: flows leave from up to 255 source ports. The same run loses none. Changing the port for each burst would need nothing of the link, but would reorder flows. Using the 16 lanes would overfill one of four links about one time in nine. Every tunnel has strands, since the database does not show a bundle's members.
 - **Test.** `test_flows_in_a_tunnel_share_equal_links`. By hand, members with standing queues of 1 to 30 packets lost and reordered none of 24,030, with 527 repairs. A silent cut of a member lost none for two of the four. The other two took the tunnel down, and then lost the IGP's share.
 - **Cost.** Packets of different flows no longer share a datagram. Three alternating runs on four shared cores, 0.9.0 first, and the new build with invariants on: eight TCP streams carried 4.9, 5.1 and 4.4 Gbit/s against 4.4, 4.7 and 3.7. 200,000 small packets in 200 flows took 3.0, 3.0 and 2.6 s of CPU against 3.8, 3.8 and 3.9, and 134 to 149 bytes each on the wire against 156 to 173. The highest rate of small packets was not measured, and will have fallen by more.
+
+## One full link still slowed the whole tunnel
+
+An independent model-run test of hosts then sent a flow of 27 Mbit/s and 128 small ones over four links of 20. The tunnel has one pace, so the full link's loss slowed all flows. The shares are of the small flows' packets, one figure for each run.
+
+| | With the large flow | With one link of 3 Mbit/s instead |
+| --- | --- | --- |
+| The IGP alone | 14% | 10% |
+| Before | 44, 49% | 67% |
+| Repairs dealt over all strands (`experiments/dealt-repairs`) | 37, 45% | 22% |
+| A strand moves to another port when a datagram counts as lost | 31% | 0 |
+| It moves as soon as one is overtaken | 0, 0.1% | 0, 0 |
+| **The same, but only within a second of a loss** | 0.4, 0.8% | 0 |
+
+Small flows so leave the full link, and the large one goes from link to link before it has overfilled each. Moving at every overtaking would reorder flows on sound links of unequal length.
+
+**Tests.** `test_a_large_flow_that_fills_one_equal_link_costs_other_flows_less_than_with_the_igp`, and `StrandMoves`.
+
+**Cost.** A move can reorder a flow. About 15% of a flow that fits no link came out of order, where 18 to 50% had been lost. On links with room it was 3 to 5 packets of 5,000 in each of six runs; before, none in four runs, and 161 and 549 in two.

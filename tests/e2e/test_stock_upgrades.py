@@ -121,6 +121,19 @@ def test_flows_in_a_tunnel_share_equal_links(make_network):
     wait_for(lambda: delivers(network), "every packet to arrive")
 
 
+def test_a_large_flow_that_fills_one_equal_link_costs_other_flows_less_than_with_the_igp(start):
+    """It has 8 Mbit/s, and 64 others have 4 in all. The IGP alone would lose 8% of their packets."""
+    network = start([(3, 4, 10)] * 4 + [(1, 3, 10), (4, 2, 10)])
+    for link in range(4):
+        network.run_in(2, f"tc qdisc add dev e{link} root tbf rate 6mbit burst 10k latency 30ms")
+    for _ in range(3):  # A stall of the host loses packets too.
+        small, large = (traffic.Stream(network, stock.CARRIED, FIRST, SECOND, 1000, n) for n in (64, 1))
+        traffic.play([small, large, large], 500, 4)
+        if sum(number not in small.delays for number in range(1000, 2000)) < 0.08 * 1000:
+            return
+    pytest.fail(f"{small.lost()} of 2,000 were lost")
+
+
 def test_a_covering_prefix_takes_nothing_that_the_host_has_a_longer_route_for(make_network):
     network = make_network([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
     upgrade(network, FIRST)

@@ -72,7 +72,9 @@ OutboundStream::Burst OutboundStream::take_burst(
   for (std::uint64_t counter = burst.is_repair ? lost_.front() : next_queued_;; ++counter) {
     if (counter + 1 == buffer_.end()) bundler_.close();
     KeptDatagram& datagram = buffer_[counter];
-    const Strand strand = burst.is_repair ? Strand::kOwn : datagram.strand;
+    // Every other repair takes the way of the polls, which is known to work.
+    const bool takes_own = burst.is_repair && datagram.attempts % 2 == 0;
+    const Strand strand = takes_own ? Strand::kOwn : strands_.place_of(datagram.strand);
     if (burst.count == 0) {
       burst.datagrams = {datagram.bytes, 0};
       burst.segment_size = datagram.size;
@@ -189,6 +191,7 @@ void OutboundStream::note_examined(bool is_missing, Delivery& delivery) {
   ++(is_missing ? delivery.missing : delivery.in_time);
   if (!is_missing) return;
   missing_.push_back(examined_);
+  strands_.note_missing(buffer_[examined_].strand, sent, examined_, next_queued_);
   delivery.first_lost = std::min(delivery.first_lost, sent);
 }
 
@@ -262,6 +265,7 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Dura
 
 void OutboundStream::note_lost(const KeptDatagram& datagram, Review& review, Instant now) {
   ++review.lost;
+  strands_.note_loss(now);
   if (datagram.size > kSmallestDatagram)
     review.is_too_large |= sizes_.note_lost(datagram.size, datagram.sent, answered_);
   if (datagram.witnesses > 0 && datagram.attempts == 1)

@@ -14,6 +14,7 @@
 #include "core/link/delivery.hpp"
 #include "core/link/link_terms.hpp"
 #include "core/link/size_watch.hpp"
+#include "core/link/strand_moves.hpp"
 #include "core/wire/link_report.hpp"
 
 namespace plantain {
@@ -44,7 +45,7 @@ class OutboundStream {
     std::uint8_t ecn = 0;
     bool is_repair = false;
     std::uint64_t first = 0;
-    Strand strand{};  // A repair takes the way of the polls, since its own may have failed unseen.
+    Strand strand{};
   };
   // With `closed_only`, a datagram that is still being filled does not count.
   bool has_work(bool closed_only);
@@ -156,6 +157,7 @@ class OutboundStream {
 
   SizeWatch sizes_;
   BurstWatch bursts_;
+  StrandMoves strands_;
   std::uint32_t duplicates_ = 0;
   std::uint32_t duplicates_foreseen_ = 0;  // Already taken for late, and yet to be reported.
   Bytes specimen_;
