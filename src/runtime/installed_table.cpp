@@ -12,9 +12,8 @@ constexpr std::size_t kRoutesPerStep = 256;
 constexpr std::uint32_t kHeldMetric = 1;
 constexpr Duration kLinkInterval = 200ms;
 constexpr Duration kLinkShare = 2ms;  // For each link, so that hundreds take little of a core.
-// Long enough that a busy daemon sees two changes, and not none.
-constexpr Duration kShiftTime = 1s;
-constexpr std::uint32_t kShifts = 4;
+// More than a daemon that stands still can miss.
+constexpr std::uint32_t kShifts = 16;
 
 }  // namespace
 
@@ -43,19 +42,19 @@ void InstalledTable::check_now() {
 }
 
 // When the device goes down or loses its last address, Linux deletes the IPv4 routes by it without notice,
-// BGP's too. FRR writes those again only if their next hop changes, so the metrics do for a moment.
+// BGP's too. FRR writes those again only if their next hop changes, so all metrics do, and stay so: a busy
+// FRR would miss a change that ends.
 Instant InstalledTable::step() {
   const Instant now = Instant::clock::now();
   const bool was_flushed = may_have_lost_routes();
   if (installed_.take_loss() || was_flushed) {
     check_now();
-    if (!has_igp_) shift_metrics(1 + losses_++ % kShifts);
-  } else if (now >= shifted_until_) {
-    shift_metrics(0);
+    if (!has_igp_) shift_metrics();
   }
   if (may_have_leftovers_) hold_everything(true);
   remove_leftovers();
   if (now >= look_at_links_at_) look_at_links(now);
+  for (const IpPrefix& prefix : quick_returns_.take_ended(now)) place(prefix);
   const Instant igp_due =
       igp_routes_ ? igp_routes_->step([this](const IpPrefix& prefix) { place(prefix); }) : kNever;
   const std::vector<IpPrefix> changed = routes_.take_changed(kRoutesPerStep);
@@ -67,7 +66,7 @@ Instant InstalledTable::step() {
   const bool checks_fence = surroundings_.follows_table && !routes_.may_lack_routes();
   const Instant due = std::min({checks_fence ? fence_.mend() : kNever, installed_.mend(),
                                 surroundings_.follows_table ? held_.mend() : kNever, igp_due,
-                                look_at_links_at_, shifted_until_});
+                                look_at_links_at_, quick_returns_.next_end()});
   is_behind_ = has_backlog || (igp_routes_ && !igp_routes_->has_read_main());
   return has_backlog ? now : due;
 }
@@ -89,6 +88,11 @@ void InstalledTable::place(const IpPrefix& prefix) {
   std::optional<WrittenRoute> written;
   if (route && !route->is_awaited && !may_have_leftovers_ && !link_ends_.would_swallow(prefix))
     written = {route->metric + metric_shift_, {{device_, route->gateway.value_or(IpAddress{})}}};
+  if (!has_igp_ && installed_.has(prefix) != written.has_value()) {
+    const Instant now = Instant::clock::now();
+    written ? quick_returns_.note_addition(prefix, now) : quick_returns_.note_removal(prefix, now);
+  }
+  if (written && quick_returns_.is_raised(prefix)) ++written->metric;
   const bool is_held = surroundings_.follows_table &&
                        ((route && !written && prefix.length > 0) || everything_.contains(prefix));
   if (is_held) held_.set(prefix, WrittenRoute{kHeldMetric, {{device_}}});
@@ -139,10 +143,9 @@ bool InstalledTable::may_have_lost_routes() {
   return was_flushed;
 }
 
-void InstalledTable::shift_metrics(std::uint32_t shift) {
-  metric_shift_ = shift;
-  shifted_until_ = shift != 0 ? Instant::clock::now() + kShiftTime : kNever;
-  routes_.take_all_again(shift != 0);
+void InstalledTable::shift_metrics() {
+  metric_shift_ = (metric_shift_ + 1) % kShifts;
+  routes_.take_all_again(true);
   held_.check_now();
 }
 

@@ -13,6 +13,7 @@
 #include "runtime/capture_settings.hpp"
 #include "runtime/igp_routes.hpp"
 #include "runtime/link_ends.hpp"
+#include "runtime/quick_returns.hpp"
 #include "runtime/route_writer.hpp"
 
 namespace plantain {
@@ -54,7 +55,7 @@ class InstalledTable {
   void remove_leftovers();
   void look_at_links(Instant now);
   bool may_have_lost_routes();
-  void shift_metrics(std::uint32_t shift);
+  void shift_metrics();
 
   const std::uint32_t table_;
   const int device_;
@@ -72,9 +73,8 @@ class InstalledTable {
   bool was_device_down_ = false;
   bool may_have_leftovers_ = true;
   bool is_behind_ = true;
-  std::uint32_t losses_ = 0;
   std::uint32_t metric_shift_ = 0;
-  Instant shifted_until_ = kNever;
+  QuickReturns quick_returns_;
 };
 
 }  // namespace plantain

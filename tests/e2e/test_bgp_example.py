@@ -224,6 +224,17 @@ def test_bgps_routes_return_after_linux_deletes_them_with_the_devices(borders):
     wait_until_all_is_well(borders)
 
 
+@pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
+def test_frrs_routes_return_though_it_stood_still_while_the_device_bounced(borders):
+    wait_until_south_goes_by_edge(borders)
+    (zebra,) = (each for each in borders.hosts["south"].processes if "frr/zebra" in each.args[-1])
+    zebra.send_signal(signal.SIGSTOP)
+    borders.hosts["south"].sh("ip link set pl0 down; ip link set pl0 up")
+    time.sleep(2)
+    zebra.send_signal(signal.SIGCONT)
+    wait_until_south_goes_by_edge(borders)
+
+
 def test_bgp_resolves_a_next_hop_that_lies_in_a_network(borders):
     """And one among too many single addresses to have a gateway each."""
     borders.add_prefixes("south", *(f"10.254.0.{number}/32" for number in range(100)))

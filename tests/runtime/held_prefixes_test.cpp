@@ -37,6 +37,27 @@ TEST(InstalledTable, HoldsEverythingForABacklogButNotForOnePrefix) {
   }).join();
 }
 
+TEST(InstalledTable, GivesARouteThatReturnsAtOnceAnotherMetricForAWhile) {
+  std::jthread([] {
+    if (!enter_network_with_mtu(1500)) GTEST_SKIP() << "needs a network namespace";
+    ForwardingTable forwarding{.self = RouterId{1}};
+    const std::vector<OwnedPrefix> prefixes{{{{IpFamily::kV4, {10}}, 8}, RouterId{2}}};
+    forwarding.prefixes = std::make_shared<PrefixTable>(prefixes, forwarding.self);
+    InstalledTable table(101, forwarding.self, ::if_nametoindex("lo"), false);
+    const auto metric_at = [&](Cost distance) {
+      forwarding.routes = std::make_shared<RouteTable>(
+          distance != 0 ? RouteTable{{}, {}, {.port = PortNumber{1}, .distance = distance}} : RouteTable{});
+      table.follow(forwarding);
+      table.step();
+      const auto batch = RouteDump(101, IpFamily::kV4, RouteDump::kLongestBatch).next();
+      return batch.entries.empty() ? 0 : batch.entries.front().routes.front().metric;
+    };
+    EXPECT_EQ(metric_at(10), 10U);
+    EXPECT_TRUE(eventually([&] { return metric_at(0) == 0 && metric_at(10) == 11; }));
+    EXPECT_TRUE(eventually([&] { return metric_at(10) == 10; }));
+  }).join();
+}
+
 TEST(InstalledTable, LeavesAnIpv6DetourOnlyToAnIgpThatHasARouteForIt) {
   std::jthread([] {
     if (!enter_network_with_mtu(1500) || std::system("ip tuntap add pl0 mode tun && ip link set pl0 up") != 0)
