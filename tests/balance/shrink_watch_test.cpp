@@ -290,6 +290,13 @@ TEST_F(WatchedLink, StillStaysOutAfterItsFourthDip) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_out()), "is_out");
 }
 
+TEST_F(WatchedLink, APolicerThatTakesASixthPassesNoProbeOnItsBucket) {
+  run(4s, 1.2, 10);
+  bucket = 0.1;
+  EXPECT_EQ(run(30s, 1.2, 1), 1);
+  EXPECT_TRUE(is_out());
+}
+
 TEST_F(WatchedLink, AnEmptiedBucketIsNoShrinking) {
   bucket = 1;
   run(5s, 0.5, 1);

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "link/flows.hpp"
+#include "link/tcp_flow.hpp"
 
 namespace plantain {
 namespace {
@@ -292,6 +293,26 @@ TEST(Rate, AFloodedLimitOnAnyClassButTheDefaultIsReportedApart) {
     ASSERT_GT(pair.ends[0].gauge(LinkGauge::kQueuedBytes), 10'000U);
     EXPECT_EQ(pair.ends[0].gauge(LinkGauge::kClassPacedBytes) > 0, limited != TrafficClass::kDefault);
   }
+}
+
+TEST(Rate, ALimitOnTheLowerEffortClassThatTcpHeedsIsNoFaultOfTheLink) {
+  TwoEnds pair;
+  pair.ends[0].fibre.class_mbps[raw(TrafficClass::kLowerEffort)] = 4;
+  settle(pair);
+  std::vector flows(2, TcpFlow(0, 10ms, false, outer_tos(TrafficClass::kLowerEffort)));
+  const auto transfer = [&] {
+    for (TcpFlow& flow : flows) flow.advance(pair);
+  };
+  play(pair, {{20}}, 5s, transfer);
+  std::uint64_t queued = 0;
+  std::uint64_t reported = 0;
+  play(pair, {{20}}, 10s, [&] {
+    transfer();
+    queued += pair.ends[0].gauge(LinkGauge::kQueuedBytes);
+    reported += pair.ends[0].gauge(LinkGauge::kClassPacedBytes);
+  });
+  EXPECT_GT(queued, 0U);
+  EXPECT_EQ(reported, 0U);
 }
 
 TEST(Rate, EndsThoughAHostStallsInEveryRoundTrip) {

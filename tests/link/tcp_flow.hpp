@@ -9,8 +9,8 @@ namespace plantain {
 class TcpFlow {
  public:
   // `way_back` is how long an acknowledgement takes.
-  TcpFlow(unsigned worker, Duration way_back, bool is_ecn_capable)
-      : worker_(worker), way_back_(way_back), tos_(is_ecn_capable ? kEct0 : 0) {}
+  TcpFlow(unsigned worker, Duration way_back, bool is_ecn_capable, std::uint8_t tos = 0)
+      : worker_(worker), way_back_(way_back), tos_(tos | (is_ecn_capable ? kEct0 : 0)) {}
 
   void advance(TwoEnds& pair) {
     std::erase_if(in_flight_, [&](std::size_t number) { return settle(pair.packets[number], pair.now); });

@@ -205,6 +205,17 @@ TEST(Room, ALinkThatHasShrunkByAnEighthIsLeft) {
       triangle({kA, kB, 10, kUnstated}, 100, kUnstated, {{0s, Offer{0, 12}}, {5s, SetRate{0, 8.4}}}));
 }
 
+TEST(Room, ALinkThatHasShrunkByASixthIsLeftWhateverCameBefore) {
+  const std::vector<std::vector<LoadStory::Step>> pasts{
+      {{4s, SetRate{0, 2}}, {6s, SetRate{0, 10}}, {18s, SetRate{0, 4.55}}},
+      {{4s, SetRate{0, 2}}, {6s, SetRate{0, 4.55}}},
+      {{4s, SetRate{0, 4.55}}, {7s, Restart{kA}}}};
+  for (std::vector<LoadStory::Step> steps : pasts) {
+    steps.insert(steps.begin(), {0s, Offer{0, 5}});
+    expect_no_loss(triangle({kA, kB, 10, kUnstated}, 10, kUnstated, steps));
+  }
+}
+
 TEST(Room, ALossyLinkIsNotNeededForAShrunkenOneThatHasAThirdWay) {
   expect_no_loss(legacy(3, {{kA, kC}, {kC, kB, 5}, {kA, kB, 10, kStated, 22}, {kA, kB, 15, kStated, 24}},
                         {{0s, Offer{0, 6}}, {1s, SetLoss{0, 0.03}}, {8s, SetRate{2, 4}}}));

@@ -17,6 +17,8 @@ constexpr std::size_t kReadingsToPrice = 24;
 constexpr std::size_t kReadingsToBeSteady = 30;
 // An underlay's own headers take less than the rest.
 constexpr double kSlightlyShrunkShare = 0.9;
+// Learnt rates and probes count headers, which add about this to full datagrams.
+constexpr double kWithHeaders = 1.04;
 constexpr std::size_t kLongSpan = 9;
 // The search for the rate of a sound link may halve it for a moment.
 constexpr double kCollapsedShare = 0.5;
@@ -24,6 +26,7 @@ constexpr double kCollapsedShare = 0.5;
 // A probe asks for this much of the link's rate, or of its traffic if that is less.
 constexpr double kProbedShare = 0.95;
 constexpr double kProbedMargin = 1.5;
+constexpr double kNearShare = 0.7;
 constexpr Duration kProbeLength = 320ms;
 
 // For new routes to take effect, or for a stall to end.
@@ -75,6 +78,7 @@ void ShrinkWatch::recall(double rate) {
   if (left_ != kNever) return;
   shown_rate_ = std::max(shown_rate_, rate);
   proven_rate_ = std::max(proven_rate_, rate);
+  steady_rate_ = std::max(steady_rate_, rate);
 }
 
 // A policer's bucket shows a rate that the link does not have, and then passes the probe too. So a link that
@@ -108,13 +112,15 @@ bool ShrinkWatch::has_shrunk(const DeliveryLog& log) const {
   return learnt > 0 ? std::max(learnt, carriage.delivered) < limit : has_collapsed;
 }
 
-// This takes longer evidence of both rates, and none from a link whose probes may pass on a bucket.
+// This takes longer evidence of both rates.
 bool ShrinkWatch::has_shrunk_slightly(const DeliveryLog& log) const {
   const double learnt = log.latest().rate;
   if (learnt == stated_rate_ || log.latest().has_busy_host || !log.is_overrun(kLongSpan, waits_for_pace))
     return false;
-  const double former = stated_rate_ > 0 || has_come_back_ ? stated_rate_ : steady_rate_;
-  return std::max(learnt, log.sent_rate(kLongSpan)) + kRateDoubt < kSlightlyShrunkShare * former;
+  const double sent = log.sent_rate(kLongSpan);
+  const double with_headers = std::clamp(sent / log.carriage(kLongSpan).delivered, 1.0, kWithHeaders);
+  const double former = stated_rate_ > 0 ? stated_rate_ : with_headers * steady_rate_;
+  return std::max(learnt, sent) + kRateDoubt < kSlightlyShrunkShare * former;
 }
 
 void ShrinkWatch::consider_leaving(const DeliveryLog& log, Ways ways, Instant now) {
@@ -130,6 +136,7 @@ void ShrinkWatch::consider_leaving(const DeliveryLog& log, Ways ways, Instant no
       return;
     remedy_ = remedy;
     before_leaving_ = carriage;
+    last_delivered_ = log.carriage(DeliveryLog::kGlance).delivered;
     // TCP offers only what it gets.
     traffic_ = fails_a_class_ ? carriage.lost : std::max(carriage.offered(), log.usual_rate(kReadingsToShow));
     left_ = borne_out_ = last_way_round_ = now;
@@ -196,9 +203,11 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   const double shrunk_rate = std::min(before_leaving_.delivered, kSlightlyShrunkShare * expected_rate());
   // A probe passes on a link that is a tenth too slow for it.
   const double most = std::max(expected_rate(), shrunk_rate / kShrunkShare);
-  ProbeOrder wanted = fails_a_class_
-                          ? probe_for(kProbedMargin * traffic_, 0, kUnpaced, 0)
-                          : probe_for(kProbedMargin * traffic_ - load, load, most, before_leaving_.delivered);
+  const double most_probed =
+      stated_rate_ > 0 ? most : std::max(most, kWithHeaders * steady_rate_ / kProbedShare);
+  ProbeOrder wanted = fails_a_class_ ? probe_for(kProbedMargin * traffic_, 0, kUnpaced, 0)
+                                     : probe_for(kProbedMargin * traffic_ - load, load, most_probed,
+                                                 before_leaving_.delivered);
   has_come_back_ |= has_passed_;
   // TCP on explicit paths overruns a mended link too, and leaves no room for a probe. It must then deliver
   // clearly more than would get it left again.
@@ -210,7 +219,10 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   wanted.is_for_limited_class = fails_a_class_;
   wanted.is_comparison = may_be_sound && now >= left_ + kRelapseWithin / 2;
   // A policer's bucket can pass a short train, and it is mostly policers that limit a class.
-  wanted.length += fails_a_class_ ? 3 * kProbeLength : departures_.hold(kProbeLength, 3 * kProbeLength, now);
+  // One that asks for little more than the link gave takes as long to empty it.
+  const bool asks_little = last_delivered_ > kNearShare * (wanted.rate + load);
+  wanted.length += fails_a_class_ || asks_little ? 3 * kProbeLength
+                                                 : departures_.hold(kProbeLength, 3 * kProbeLength, now);
   if (std::abs(wanted.rate - probe_.rate) > wanted.rate / 10 || wanted.is_comparison != probe_.is_comparison)
     probe_ = wanted;
 }

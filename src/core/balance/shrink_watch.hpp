@@ -61,7 +61,8 @@ class ShrinkWatch {
 
   Remedy remedy_ = Remedy::kNone;
   Carriage before_leaving_;
-  double traffic_ = 0;  // That it must have room for, to return.
+  double last_delivered_ = 0;  // In the glance before it was left.
+  double traffic_ = 0;         // That it must have room for, to return.
   bool fails_a_class_ = false;
   bool has_room_beyond_class_ = false;
   Instant left_ = kNever;
