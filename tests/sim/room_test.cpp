@@ -177,6 +177,15 @@ TEST(Room, AFullLinkThatTheTrafficWouldNotCrossKeepsNoShrunkenLinkInUse) {
   expect_no_loss(story);
 }
 
+TEST(Room, AFullLinkThatTheTrafficHasMissedBringsNoShrunkenLinkBackAsItGetsFuller) {
+  LoadStory story =
+      triangle({kA, kB, 100, kStated, 30}, 20, kStated,
+               {{0s, Offer{0, 4}}, {0s, Offer{1, 20}}, {2s, SetRate{2, 2}}, {7s, Offer{1, 40}}});
+  story.links[1].mbps = 10;
+  story.demands[1] = {kC, {kA}};
+  EXPECT_LE(loss_after(story, 0s, 5s), kMostLoss);
+}
+
 TEST(Room, AThinWayToTheNeighborDoesNotKeepTrafficThatGoesFurther) {
   constexpr RouterIndex kD = 3;
   expect_no_loss(legacy(

@@ -42,7 +42,9 @@ void NeedWatch::note(const LossyLink& link, const WaysRound& ways, const Graph& 
   absence_.cost = link.cost;
   absence_.since = std::min(absence_.since, now);
   absl::erase_if(acquitted_, [&](const auto& entry) { return now >= entry.second.until; });
-  if (need_ && need_->is_untried && may_gain_by_leaving(link, ways)) {
+  if (need_)
+    need_->costly_since = may_gain_by_leaving(link, ways) ? std::min(need_->costly_since, now) : kNever;
+  if (need_ && need_->is_untried && !is_free_to_keep(*need_, link, now)) {
     need_.reset();
     looks_ahead = link.is_in_use;
   }
@@ -94,6 +96,11 @@ bool NeedWatch::may_gain_by_leaving(const LossyLink& link, const WaysRound& ways
          });
 }
 
+// A lossy link overflows for moments, when it slows down to see whether that helps.
+bool NeedWatch::is_free_to_keep(const Need& need, const LossyLink& link, Instant now) {
+  return is_harmless(link) && now - kTrialTime < need.costly_since;
+}
+
 // A way round with less would lose more than the link does. A harmless link has the benefit of the doubt.
 double NeedWatch::room_wanted(const LossyLink& link, Heading heading) const {
   const double lost_here = harm_of(link) * (link.onward.delivered + link.back.delivered) + overflow_of(link);
@@ -136,7 +143,7 @@ bool NeedWatch::lasts(Need& need, const LossyLink& link, const WaysRound& ways, 
   }
   if (!need.is_proven && does_more_harm(need, link) && now > need.last_borne_out + kSettling) return false;
   // A harmless link outlasts lulls of its traffic, but not a change of its way round.
-  const bool may_lull = need.is_proven && absence_.culprit && !may_gain_by_leaving(link, ways);
+  const bool may_lull = need.is_proven && absence_.culprit && is_free_to_keep(need, link, now);
   const Duration patience = may_lull ? kMemory : kSettling / 3;
   return now < std::max(need.trial_ends, need.last_borne_out + patience);
 }

@@ -38,7 +38,8 @@ class NeedWatch {
     bool is_proven = false;
     bool is_untried = false;  // That will do only while the link costs nothing.
     bool was_in_use = false;
-    double lost_there = 0;  // The most that the culprit has lost.
+    Instant costly_since = kNever;  // Keeping the link may have cost packets ever since.
+    double lost_there = 0;          // The most that the culprit has lost.
   };
   // The link was brought back for this overrun, and did not help.
   struct Acquittal {
@@ -49,6 +50,7 @@ class NeedWatch {
 
   double overflow_of(const LossyLink& link) const;
   bool may_gain_by_leaving(const LossyLink& link, const WaysRound& ways) const;
+  static bool is_free_to_keep(const Need& need, const LossyLink& link, Instant now);
   double room_wanted(const LossyLink& link, Heading heading) const;
   bool does_more_harm(const Need& need, const LossyLink& link) const;
   bool may_be_bystander(const Need& need, const LossyLink& link, const WaysRound& ways, const Graph& graph,

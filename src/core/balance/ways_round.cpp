@@ -180,8 +180,11 @@ bool WaysRound::is_missed(Address link, Address other, const Carriage& carriage,
   const Carriage there = overrun.is_over ? Carriage{} : carriage_of(overrun);
   if (absence.since != kNever) {
     const auto before = absence.missed.find(other);
-    return before != absence.missed.end() &&
-           std::abs(there.offered() - before->second) < std::min(carriage.delivered, before->second / 2);
+    const bool is_as_before =
+        before != absence.missed.end() &&
+        std::abs(there.offered() - before->second) < std::min(carriage.delivered, before->second / 2);
+    if (is_as_before && now > absence.since + kTrialTime) absence.surely_missed.insert(other);
+    return is_as_before || absence.surely_missed.contains(other);
   }
   const bool would_show = there.offered() > 0
                               ? !there.is_responsive() && !carriage.is_responsive() &&
@@ -230,7 +233,10 @@ WayRound WaysRound::compare(Address link, const Carriage& carriage, Remedy remed
            !is_missed(link, other, carriage, graph, absence, now);
   };
   const bool is_out = absence.since != kNever;
-  if (!is_out) absence.missed.clear();
+  if (!is_out) {
+    absence.missed.clear();
+    absence.surely_missed.clear();
+  }
   absence.further_culprits.clear();
   const WayRound first = search(link, remedy, graph, absence, is_worse);
   if (is_out && first == WayRound::kWorse && now <= absence.since + kTrialTime)

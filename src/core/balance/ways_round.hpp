@@ -42,6 +42,7 @@ struct Absence {
   Instant next_trial{};
   // Links with no room that the traffic is guessed to miss, and what overran each without it, or 0.
   absl::btree_map<Address, double> missed;
+  absl::btree_set<Address> surely_missed;  // Those of them that were offered no more throughout the trial.
   Instant next_guess{};
 };
 
