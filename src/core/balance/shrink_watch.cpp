@@ -219,8 +219,9 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   wanted.is_for_limited_class = fails_a_class_;
   wanted.is_comparison = may_be_sound && now >= left_ + kRelapseWithin / 2;
   // A policer's bucket can pass a short train, and it is mostly policers that limit a class.
-  // One that asks for little more than the link gave takes as long to empty it.
-  const bool asks_little = last_delivered_ > kNearShare * (wanted.rate + load);
+  // One that asks for little more than the link gave takes as long to empty it. But a long train may
+  // queue for long, and traffic beside it would suffer.
+  const bool asks_little = load < kLeastTraffic && last_delivered_ > kNearShare * wanted.rate;
   wanted.length += fails_a_class_ || asks_little ? 3 * kProbeLength
                                                  : departures_.hold(kProbeLength, 3 * kProbeLength, now);
   if (std::abs(wanted.rate - probe_.rate) > wanted.rate / 10 || wanted.is_comparison != probe_.is_comparison)
