@@ -12,6 +12,7 @@
 
 **What went wrong first.** Six of 2,500 stories newly lost 11 to 28%. In five, a thin link before or after the lossy one lost the traffic, and the way round to the neighbour crossed that link backwards. So the benefit of the doubt ends while any link on the way round loses.
 A lossy link also overflows for moments when it slows down, which then started the trial seconds late and failed a test on real routers. Such a loss must now last 2 s.
+And a link that lost half was first graded harmless. Its ends then took each other's doubt for a finding, and kept it: 9 of 40 runs lost 10%. A doubt is now not flooded.
 Never leaving a harmless link was dropped on paper for the same reason, and since repairs delay packets.
 
 **Tests.** `Room.ASlightLossSendsNoTraffic…`, `Room.ASlightlyLossyLinkIsLeftIf…`, `Room.AThinLossyLinkIsLeftOnce…`, `Room.AnOverloadWithNoWayRound…` and `Room.ALaterOverloadThat…`.

@@ -201,6 +201,14 @@ TEST(Room, AThinWayToTheNeighborDoesNotKeepTrafficThatHasAnotherOwner) {
   }
 }
 
+TEST(Room, AHeavyLossThatIsFirstGradedAsSlightKeepsNoLinkInUse) {
+  LoadStory story =
+      triangle({kA, kB, 10, kStated, 5}, 1, kStated, {{0s, Offer{0, 5}}, {2s, SetLoss{0, 0.5}}});
+  story.demands[0].owners.push_back(kC);
+  for (story.seed = 4; story.seed <= 24; ++story.seed)
+    EXPECT_LE(loss_after(story, 2s, 2s), kMostLoss) << story.seed;
+}
+
 TEST(Room, AMomentsOverloadOfItsWayRoundBringsNoShrunkenLinkBack) {
   expect_no_loss(
       triangle({kA, kB, 20}, 10, kStated,

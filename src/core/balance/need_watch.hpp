@@ -28,6 +28,8 @@ class NeedWatch {
   void note_clean();
 
   bool is_needed() const { return need_.has_value(); }
+  // The other end would take it for a trial's finding if the culprit were awaited.
+  bool is_untried() const { return need_ && need_->is_untried; }
   const Absence& absence() const { return absence_; }
 
  private:

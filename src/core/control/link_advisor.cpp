@@ -135,7 +135,7 @@ void LinkAdvisor::describe(const Port& port, PortNumber number, bool is_up, Over
     report.links.back().has_shrunk = overrun->delivered < kShrunkShare * expected;
   }
   for (const Absence* absence : {&port.while_shrunk, &port.need.absence()}) {
-    if (!absence->culprit) continue;
+    if (!absence->culprit || (absence->is_for_loss && port.need.is_untried())) continue;
     const auto wanted = static_cast<float>(std::max(absence->wanted, kLeastTraffic));
     report.awaited.push_back({*absence->culprit, wanted});
     for (const Address further : absence->further_culprits) report.awaited.push_back({further, wanted});
