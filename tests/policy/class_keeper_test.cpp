@@ -79,8 +79,9 @@ class Source {
   Route route(NodeIndex egress, std::uint64_t flow = 0, std::uint8_t dscp = kVoice) const {
     const RouterId id = shape().id_of(egress);
     const RoutedClass* routed = routed_class(table(), dscp);
-    const auto [ordinary, own] = routed != nullptr ? path_for(*routed, flow, {}, self_, id, table())
-                                                   : ClassChoice{path_for(flow, {}, self_, id, table())};
+    const auto [ordinary, own, gives_way] = routed != nullptr
+                                                ? path_for(*routed, flow, {}, self_, id, table())
+                                                : ClassChoice{path_for(flow, {}, self_, id, table())};
     std::vector<PathHop> hops;
     if (ordinary) hops = table().paths(id).at(*ordinary).hops;
     if (own != nullptr) hops = own->hops;

@@ -62,17 +62,25 @@ class Player {
  private:
   EmulatedLink& line(LinkEnd end) { return network_.fabric().link(end); }
 
-  void configure(RouterSettings& settings) const {
+  void configure(RouterSettings& settings) {
     const RouterIndex router = router_index(settings.id);
     for (PortSettings& port : settings.ports) {
       const LoadStory::Link& link = story_.links[*scenario_.topology.link_at(router, port.number)];
       port.capacity_mbps = link.is_stated ? link.mbps : 0;
+      port.tags = link.tags;
     }
+    settings.classes = story_.classes;
     std::vector<IpPrefix> prefixes = settings.prefixes.sorted();
     for (std::size_t demand = 0; demand < story_.demands.size(); ++demand) {
       if (std::ranges::count(story_.demands[demand].owners, router) > 0)
         prefixes.push_back({{IpFamily::kV4, {kFirstByte, 16, static_cast<std::uint8_t>(demand)}}, 24});
     }
+    for (std::uint32_t count = 0; router + 1U == story_.modes.size() && count < story_.table_size; ++count) {
+      IpPrefix& host = prefixes.emplace_back(IpPrefix{{IpFamily::kV4, {kFirstByte + 1}}, 32});
+      store_be16(&host.address.bytes[2], count);
+      host.address.bytes[1] = tables_;
+    }
+    tables_ += router + 1U == story_.modes.size() ? 1 : 0;
     settings.prefixes = PrefixSet(std::move(prefixes));
   }
 
@@ -111,6 +119,7 @@ class Player {
     const RouterIndex source = story_.demands[demand].source;
     Bytes packet(kPacketSize);
     packet[0] = 0x45;
+    packet[1] = story_.demands[demand].dscp << 2U;
     packet[8] = 64;
     packet[9] = IPPROTO_UDP;
     std::copy_n(lab_prefix(source, IpFamily::kV4).address.bytes.begin(), 3, &packet[kIpv4SourceOffset]);
@@ -134,6 +143,7 @@ class Player {
 
   const LoadStory& story_;
   Duration from_;
+  std::uint8_t tables_ = 0;
   Scenario scenario_;
   Network network_;
   Agenda senders_;

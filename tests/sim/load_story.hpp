@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "core/forward/class_settings.hpp"
 #include "lab/scenario/scenario.hpp"
 
 namespace plantain::sim {
@@ -18,11 +19,13 @@ struct LoadStory {
     bool is_stated = true;  // As `capacity_mbps`.
     std::uint32_t cost = 10;
     Duration delay = 2ms;
+    std::vector<std::string> tags;
   };
   // Many small flows that heed no loss, to a prefix of their own.
   struct Demand {
     RouterIndex source = 0;
     std::vector<RouterIndex> owners;
+    std::uint8_t dscp = 0;
   };
 
   struct Offer {
@@ -54,6 +57,8 @@ struct LoadStory {
   std::vector<Demand> demands;
   std::vector<Step> steps;  // In order of time.
   std::vector<Transfer> transfers;
+  std::vector<ClassSettings> classes;  // Of every router.
+  std::uint32_t table_size = 0;  // The last router has so many more prefixes, which each restart replaces.
 };
 
 // What a link adds to customers' packets.

@@ -12,6 +12,8 @@ inline constexpr Duration kShortestReadingInterval = 90ms;
 struct LinkReading {
   double offered_bytes = 0;  // Since any time: sent, queued or refused.
   double refused_bytes = 0;
+  double expedited_refusals = 0;  // In packets.
+  double assured_refusals = 0;
   double rate = 0;
   double queued_bytes = 0;
   double delivered_bytes = 0;    // In this session.
@@ -34,6 +36,8 @@ inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) 
   const auto queued = static_cast<double>(figures.gauges(LinkGauge::kQueuedBytes));
   return {.offered_bytes = static_cast<double>(figures.events(LinkEvent::kBytesSent)) + queued + refused,
           .refused_bytes = refused,
+          .expedited_refusals = static_cast<double>(figures.gauges(LinkGauge::kExpeditedRefusals)),
+          .assured_refusals = static_cast<double>(figures.gauges(LinkGauge::kAssuredRefusals)),
           .rate = figures.rate(capacity_mbps),
           .queued_bytes = queued,
           .delivered_bytes = static_cast<double>(figures.gauges(LinkGauge::kDeliveredBytes)),

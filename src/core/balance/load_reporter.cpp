@@ -32,7 +32,9 @@ bool LoadReporter::note(Address link, const LinkReading& reading, const Graph& g
     port.pricer.note_unrated(reading, now);
   }
   const bool is_longer = port.length.note(reading, now);
-  return port.gauge.note(reading, port.pricer.price_for(link.port), is_repriced, now) || is_longer;
+  const LinkPrice price = port.pricer.price_for(link.port);
+  const bool refuses_others = port.refused.note(reading, price.price(), now);
+  return port.gauge.note(reading, price, is_repriced, now) || is_longer || refuses_others;
 }
 
 bool LoadReporter::advance(const RouterSettings& router, const Graph& graph, Readings read, Instant now) {
@@ -55,6 +57,7 @@ bool LoadReporter::advance(const RouterSettings& router, const Graph& graph, Rea
     if (!port.is_reported()) continue;
     port.length.add_to(report_.emplace_back(port.gauge.told()));
     report_.back().port = number;
+    report_.back().refused_classes = port.refused.told();
     has_price_ |= port.pricer.has_price();
   }
   return true;

@@ -7,6 +7,7 @@
 #include "core/balance/link_pricer.hpp"
 #include "core/balance/load_gauge.hpp"
 #include "core/balance/long_link_gauge.hpp"
+#include "core/balance/refused_classes.hpp"
 #include "core/balance/way_prices.hpp"
 #include "core/linkstate/settings.hpp"
 
@@ -33,6 +34,7 @@ class LoadReporter {
     LinkPricer pricer;
     LoadGauge gauge;
     LongLinkGauge length;
+    RefusedClasses refused;
     bool was_read = false;
 
     bool is_reported() const { return gauge.told().rate > 0 || pricer.has_price() || length.is_told(); }

@@ -15,7 +15,10 @@ class OwnPaths {
 
   // Takes effect once no job is out.
   void reconfigure(PathSettings settings) { wanted_settings_ = settings; }
-  void hear(RouterId origin, LoadReport report) { balancer_.hear(origin, std::move(report)); }
+  void hear(RouterId origin, LoadReport report) {
+    classes_.hear(origin, report);
+    balancer_.hear(origin, std::move(report));
+  }
   void hear(RouterId origin, const MoveNotice& notice, Instant now) { balancer_.hear(origin, notice, now); }
   // `doubted` is null if no link is in doubt.
   void advance(const Views& views, std::shared_ptr<const FailedLinks> doubted, Instant now);

@@ -2,6 +2,8 @@
 // Immutable, like the PathTable that carries it.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <optional>
 
 #include "core/forward/class_settings.hpp"
@@ -36,12 +38,16 @@ struct ClassRoute {
   // The best first. With none, packets take the default route.
   std::vector<ClassPath> paths;
   float second_share = 0;  // Of the flows that enter here and take one of those.
-  // A bit for each of the egress's ordinary paths that a flow keeps, if it would take it without a class.
-  std::uint8_t kept_paths = 0;
+  // A bit for each of the egress's ordinary paths that has no more links to avoid than those.
+  std::uint8_t allowed_paths = 0;
+  bool allows_any_path = false;  // The default route too.
   ClassStatus status{};
 
   bool operator==(const ClassRoute&) const = default;
 };
+
+// The links that have no room for all of a class, and the share of its flows that each may keep (rule C6).
+using ClassRoom = absl::btree_map<Address, float>;
 
 struct RoutedClass {
   // Null if the egress cannot be reached by working links.
@@ -53,6 +59,7 @@ struct RoutedClass {
 
   ClassSettings settings;
   std::shared_ptr<const Routes> routes;  // Null if it spreads, and no link has a tag that it avoids.
+  ClassRoom room;
 };
 
 class ClassTable {
@@ -78,6 +85,7 @@ inline const RoutedClass* routed_class(const PathTable& paths, std::uint8_t dscp
 struct ClassChoice {
   std::optional<std::size_t> ordinary;  // An index into the egress's paths.
   const ClassPath* own = nullptr;
+  bool gives_way = false;  // A better path has no room for it.
 };
 
 // As path_for() and stamp_for(), for a flow of this class.

@@ -155,6 +155,10 @@ bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
     queue.bytes_refused += record.header.size;
     queue.refused_lately += record.header.size;
   }
+  if (queue.traffic_class == TrafficClass::kExpedited)
+    figures_.gauges[LinkGauge::kExpeditedRefusals].add(is_refused);
+  if (queue.traffic_class == TrafficClass::kAssured)
+    figures_.gauges[LinkGauge::kAssuredRefusals].add(is_refused);
   due_ = {};
   return verdict != QueueVerdict::kDrop;
 }

@@ -72,14 +72,15 @@ void ClassKeeper::advance(const std::vector<ClassSettings>& classes, const Views
 }
 
 void ClassKeeper::publish(const std::shared_ptr<const PathTable>& ordinary) {
-  bool has_new_routes = !routed_;
+  bool has_new_routes = std::exchange(has_new_room_, false) || !routed_;
   for (std::size_t index = 0; index < plans_.size() && !has_new_routes; ++index)
     has_new_routes = plans_[index]->publish(ordinary) != routed_->classes()[index].routes;
   if (has_new_routes) {
     std::vector<RoutedClass> routed;
     routed.reserve(plans_.size());
     for (std::size_t index = 0; index < plans_.size(); ++index)
-      routed.push_back({classes_[index], plans_[index]->publish(ordinary)});
+      routed.push_back(
+          {classes_[index], plans_[index]->publish(ordinary), full_links_.room_for(classes_[index])});
     routed_ = std::make_shared<const ClassTable>(std::move(routed));
   }
   if (std::exchange(ordinary_, ordinary) != ordinary || has_new_routes)

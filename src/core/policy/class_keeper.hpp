@@ -5,6 +5,7 @@
 #include "core/balance/last_resort_views.hpp"
 #include "core/paths/path_keeper.hpp"
 #include "core/policy/class_plan.hpp"
+#include "core/policy/full_links.hpp"
 
 namespace plantain {
 
@@ -12,6 +13,8 @@ class ClassKeeper {
  public:
   explicit ClassKeeper(RouterId self) : self_(self) {}
 
+  // In place of that router's last.
+  void hear(RouterId origin, const LoadReport& report) { has_new_room_ |= full_links_.hear(origin, report); }
   // `ordinary` is true to `views`. New `classes` take effect once no job is out.
   void advance(const std::vector<ClassSettings>& classes, const Views& views, const LinkDelays& delays,
                std::shared_ptr<const PathTable> ordinary, Instant now);
@@ -30,6 +33,8 @@ class ClassKeeper {
   std::vector<ClassSettings> classes_;
   std::vector<std::unique_ptr<ClassPlan>> plans_;  // One for each.
   LastResortViews views_;
+  FullLinks full_links_;
+  bool has_new_room_ = false;
   std::size_t turn_ = 0;  // Whose job was the last.
   bool job_is_out_ = false;
   Instant quiet_at_ = kNever;

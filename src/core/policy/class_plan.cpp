@@ -208,10 +208,10 @@ ClassStatus ClassPlan::status_of(const Egress& egress, std::span<const Path* con
   return std::ranges::any_of(used, lacks_delay) ? ClassStatus::kUnknownDelay : ClassStatus::kHonoured;
 }
 
-// Flows keep their ordinary paths where they may, and so go on following load. If one of the pair is barred,
-// the spare takes its place.
-void ClassPlan::spread(const Egress& egress, std::span<const PathInfo> ordinary,
-                       std::vector<const Path*>& used, ClassRoute& route) const {
+// Says which ordinary paths the class may take. In one that spreads, the spare takes the place of a barred
+// one of the pair.
+void ClassPlan::allow(const Egress& egress, std::span<const PathInfo> ordinary,
+                      std::vector<const Path*>& used, ClassRoute& route) const {
   const GraphShape& shape = *graph()->shape;
   const Weight best = used.empty() ? egress.prospect.ideal : used[0]->standing.weight;
   double displaced = 0;
@@ -221,7 +221,7 @@ void ClassPlan::spread(const Egress& egress, std::span<const PathInfo> ordinary,
     for (const PathHop& hop : ordinary[index].hops) edges.push_back(shape.edge_at({hop.router, hop.port}));
     if (std::ranges::count(edges, kNoEdge) == 0 &&
         avoided_links(weights_->of(*graph(), edges)) <= avoided_links(best)) {
-      route.kept_paths |= 1U << index;
+      route.allowed_paths |= 1U << index;
     } else {
       displaced += ordinary[index].share;
       breaks_pair |= ordinary[index].in_pair;
@@ -229,7 +229,7 @@ void ClassPlan::spread(const Egress& egress, std::span<const PathInfo> ordinary,
   }
   const auto partner = std::ranges::find_if(
       used, [&](const Path* path) { return !share_link(shape, used[0]->edges, path->edges); });
-  if (!breaks_pair || partner == used.end()) return;
+  if (settings_.paths != PathChoice::kSpread || !breaks_pair || partner == used.end()) return;
   std::iter_swap(used.begin() + 1, partner);
   route.second_share = static_cast<float>(kPairShare / std::max(displaced, kPairShare));
 }
@@ -238,8 +238,8 @@ ClassRoute ClassPlan::route_to(NodeIndex node, const PathTable& ordinary) const 
   const Egress& egress = egresses_[node];
   const RouterId id = graph()->shape->id_of(node);
   std::vector<const Path*> used = paths_to_use(egress, published(id));
-  ClassRoute route{.status = status_of(egress, used)};
-  if (settings_.paths == PathChoice::kSpread) spread(egress, ordinary.paths(id), used, route);
+  ClassRoute route{.allows_any_path = !has_link_to_avoid_, .status = status_of(egress, used)};
+  if (has_link_to_avoid_) allow(egress, ordinary.paths(id), used, route);
   for (const Path* path : used) {
     const PathHops hops = hops_of(*graph(), path->edges);
     route.paths.push_back(
@@ -252,7 +252,7 @@ ClassRoute ClassPlan::route_to(NodeIndex node, const PathTable& ordinary) const 
 const std::shared_ptr<const RoutedClass::Routes>& ClassPlan::publish(
     const std::shared_ptr<const PathTable>& ordinary) {
   const std::shared_ptr<const PathTable> before = std::exchange(ordinary_, ordinary);
-  const bool has_new_paths = settings_.paths == PathChoice::kSpread && before && before != ordinary;
+  const bool has_new_paths = has_link_to_avoid_ && before && before != ordinary;
   if (is_inert()) return routes_ = nullptr;
   if (!std::exchange(has_stale_routes_, false) && !has_new_paths) return routes_;
 

@@ -82,8 +82,8 @@ class ClassPlan {
   std::vector<const Path*> paths_to_use(const Egress& egress, const ClassRoute* before) const;
   ClassStatus status_of(const Egress& egress, std::span<const Path* const> used) const;
   ClassRoute route_to(NodeIndex node, const PathTable& ordinary) const;
-  void spread(const Egress& egress, std::span<const PathInfo> ordinary, std::vector<const Path*>& used,
-              ClassRoute& route) const;
+  void allow(const Egress& egress, std::span<const PathInfo> ordinary, std::vector<const Path*>& used,
+             ClassRoute& route) const;
   bool is_inert() const { return settings_.paths == PathChoice::kSpread && !has_link_to_avoid_; }
 
   RouterId self_;

@@ -23,6 +23,8 @@ struct LinkPrice {
   // Only for a long link.
   std::uint16_t round_trip_ms = 0;
   std::uint8_t traffic_bits = 0;  // It has carried about 2 to this power of bytes a second.
+  // A bit for each TrafficClass, heavier than the default, that a full link has refused since it filled.
+  std::uint8_t refused_classes = 0;
 
   // One unit asks sources to keep 1/e of the flows that they can move on the link.
   double price() const { return steps / kStepsPerUnit; }

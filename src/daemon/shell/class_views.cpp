@@ -49,18 +49,23 @@ json TopologyViews::class_entry(const ClassSettings& settings) const {
 void TopologyViews::add_class_flow(const RoutedClass& routed, const Flow& flow, TrailView trail,
                                    RouterId egress, json& answer) const {
   const PathTable& table = *snapshot_.table->paths;
-  const auto [ordinary, own] = path_for(routed, flow_hash(flow), trail, self(), egress, table);
+  const auto [ordinary, own, gives_way] = path_for(routed, flow_hash(flow), trail, self(), egress, table);
   if (ordinary) answer["path"] = explicit_path(table.paths(egress).at(*ordinary));
   if (own != nullptr) {
     answer["path"] = {{"hops", hops(own->hops)},
                       {"cost", own->cost},
                       {"path_id", fmt::format("{:02x}", fmt::join(own->id, ""))}};
   }
-  if (routed.settings.paths != PathChoice::kSpread) answer.erase("depends_on");
+  if (routed.settings.paths != PathChoice::kSpread && routed.room.empty()) answer.erase("depends_on");
   const ClassRoute* route = routed.route_to(egress);
   if (route == nullptr) return;
   answer["class"] = settings_of(routed.settings);
   answer["class"].update(verdict_of(route->status));
+  if (gives_way) {
+    answer["class"].update(
+        {{"status", "no_room"}, {"reason", "its best path is too full for all of the class"}});
+    return;
+  }
   if (trail.hops() == 0 || ordinary || route->paths.empty() || own == route->paths.data()) return;
   answer["class"].update(
       {{"status", "too_late"}, {"reason", "its best path leads back to a router that the flow has passed"}});
