@@ -1,5 +1,6 @@
 // No router drops packets for good while it waits for an owner, or for a part of its prefixes.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control/numbered_prefixes.hpp"
 #include "core/control/prefix_keeper.hpp"
@@ -172,6 +173,29 @@ TEST(RestartOnTheWay, DoesNotHideThatTheOwnerHasDiedMeanwhile) {
   }
 }
 
+TEST(RestartOnTheWay, GivesUpALongLinkThatDropsDataWithinTwoSeconds) {
+  for (const Duration delay : {1ms, 100ms, 200ms, 299ms}) {
+    for (const bool says_goodbye : {false, true}) {
+      LineToAnOwner line(3, delay);
+      line.net.lose = [](const Flight& flight) {
+        return flight.channel == Channel::kData && std::min(flight.from, flight.to) == 3;
+      };
+      line.restart(3, says_goodbye);
+      line.net.run(2s);
+      EXPECT_EQ(line.routers_that_choose(0), 3) << delay / 1ms << " ms, goodbye " << says_goodbye;
+    }
+  }
+}
+
+TEST_F(BesideACover, AnOwnerWhoseDataPassesLateIsAwaitedForAsLongAsItSyncs) {
+  net.lose = [this, start = net.now()](const Flight& flight) {
+    if (flight.channel == Channel::kData) return flight.to == 3 && net.now() < start + 950ms;
+    return net.now() < start + 3s && flight.to == 3 && !adverts_in(flight).empty();
+  };
+  restart(3);
+  expect_no_leak(5s);
+}
+
 // The same routers, by their advertisements alone, so that the owner can be of an older release.
 class BesideAnOlderOwner : public testing::Test {
  protected:
@@ -242,6 +266,14 @@ TEST_F(BesideAnOlderOwner, OneThatSaysForGoodThatItIsRestartingIsGivenUp) {
   EXPECT_EQ(egress_after(5s, false), RouterId::kNone);
   EXPECT_EQ(egress_after(5100ms, false), kCover);
   EXPECT_TRUE(keeper.is_idle());
+}
+
+TEST_F(BesideAnOlderOwner, OneThatSaysSoIsStillAwaitedForOverTwoSeconds) {
+  hear_first_part(AdvertItem::kRestarting, raw(kOwner));
+  hear_address(9);
+  const RouterId egress = egress_after(2s, false);
+  EXPECT_THAT(egress, testing::AnyOf(RouterId::kNone, kCover));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(egress, kCover), "egress");
 }
 
 // Each neighbour's withdrawal alone cuts nobody off.

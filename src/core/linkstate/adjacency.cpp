@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/link/pacer.hpp"
 #include "core/linkstate/crowded_beats.hpp"
 #include "core/wire/capabilities.hpp"
 
@@ -16,7 +17,7 @@ constexpr std::uint64_t kAcknowledgeEvery = 32;
 constexpr int kBeatsToAcknowledge = 2;
 // Shares of a link's rate.
 constexpr double kFullestWithPrefixes = 0.85;
-constexpr double kLeastShareForPrefixes = 0.1;
+constexpr double kLeastShareForPrefixes = 0.05;
 // Even if the rate is absurd, and then corrected.
 constexpr Duration kLongestGap = 200ms;
 // Pulses do not show that news would cross. So a resting link still gets a beat this often. One that is
@@ -405,6 +406,7 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   session.agreement.excuse(own_lateness);
   if (session.agreement.exposed_since() <= now - 2 * (patience + session.round_trip))
     return leave(now, LinkCause::kNoKeys);
+  await_first_answer(now);
   if (!can_speak()) return;
   session.flooder.on_beat(session.flooder.is_trusted(now) && misses_acknowledgement(now));
   report_.counters.retransmissions += session.flooder.expire(timers.beat, timers.quiet_beat(), now);
@@ -412,12 +414,25 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   if (session.synced) {
     session.flooder.compare_digests(context_.database, session.neighbor.database_digest, now);
   }
-  if (is_coming_up() && !session.confirm && standing_.liveness() == Liveness::kUnproven &&
-      now >= since() + timers.dead + (session.agreement.is_active() ? 4 : 2) * session.round_trip) {
-    report_.cause = LinkCause::kDataBlocked;
-    context_.shell.report(DataBlocked{settings().number, report_.neighbor,
-                                      session.channel.session()->data_destination(0).endpoint});
+}
+
+// Rule S5. Other routers drop packets for as long as the link is said to be coming up (rule T10), so a long
+// one gets little more than the time in which its first answer is due.
+void Adjacency::await_first_answer(Instant now) {
+  if (status() != LinkStatus::kSyncing) return;
+  if (standing_.liveness() != Liveness::kUnproven) {
+    report_.cause = LinkCause::kNone;
+    return;
   }
+  Session& session = *session_;
+  const Timers& timers = context_.settings.timers;
+  if (!can_speak()) session.first_answer_due = now + session.round_trip;
+  if (session.confirm) session.first_answer_due = std::max(session.first_answer_due, now);
+  const Instant overdue = session.first_answer_due + timers.quiet_beat() + lateness();
+  if (!is_coming_up() || now < std::max(since() + timers.dead, overdue)) return;
+  report_.cause = LinkCause::kDataBlocked;
+  context_.shell.report(DataBlocked{settings().number, report_.neighbor,
+                                    session.channel.session()->data_destination(0).endpoint});
 }
 
 bool Adjacency::is_resting(Instant now) const {
@@ -550,11 +565,20 @@ void Adjacency::send_loads(Instant now) {
     }
     const std::uint64_t counter = session_->channel.seal(Channel::kControl, datagram);
     send(port, datagram);
+    take_from_data(datagram.size(), now);
     if (std::ranges::any_of(load.adverts, &AdvertKey::holds_prefixes))
       flooder.pace_prefixes(time_to_spare(datagram.size()), now);
     if (!flooder.awaits_acknowledgement()) session_->awaited_since = now;
     flooder.sent(std::move(load), manner, counter, datagram.size(), now);
   }
+}
+
+// Rule F9. Data that went on at its full pace beside it would overrun the link, and that passes for the
+// link's loss. A first table is not paced, and would leave it nothing.
+void Adjacency::take_from_data(std::size_t bytes, Instant now) {
+  if (settings().capacity_mbps <= 0 || status() < LinkStatus::kUp || !session_->neighbor.synced) return;
+  Pacer(session_->channel.session()->shared->line_free_at)
+      .spend(bytes + udp_overhead(settings().neighbor_address.address.family), terms().capacity, now);
 }
 
 // Rule F9. How long the link takes to carry a datagram of this size in the room that its data leaves. A

@@ -118,7 +118,8 @@ class Adjacency {
     Instant show_digest_at = kNever;
     Instant last_beat{};
     Instant heard_beside_pulses = heard;
-    Instant awaited_since{};  // The next acknowledgement.
+    Instant first_answer_due = heard + round_trip;  // On the data port.
+    Instant awaited_since{};                        // The next acknowledgement.
     Instant end_of_gap = kNever;
     AdvertPieces pieces;
     KeyCheck key_check;
@@ -162,6 +163,7 @@ class Adjacency {
   void send_loads(Instant now);
   bool knows_enough(Instant now) const;
   bool may_come_up(Instant now);
+  void await_first_answer(Instant now);
   void set_status(LinkStatus status, LinkCause cause, Instant now);
 
   bool is_suspect(Instant now);
@@ -171,6 +173,7 @@ class Adjacency {
   Duration lateness() const;  // Of the later end.
   bool is_waiting(Instant now) const;
   Instant end_of_hesitation() const;
+  void take_from_data(std::size_t bytes, Instant now);
   Duration time_to_spare(std::size_t bytes) const;
   bool misses_beats(Instant now) const;
   bool misses_acknowledgement(Instant now) const;

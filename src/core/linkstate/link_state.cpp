@@ -417,7 +417,7 @@ void LinkState::describe_links(Instant now) {
             ? is_due
             : has_lived_before_ && is_coming_back(*port, settings().id, database())) {
       restarting.push_back({number, {port->neighbor()}});
-    } else if (!has_left(*port)) {
+    } else if (!has_left(*port) && port->status() != LinkStatus::kSyncing) {
       in_service_.erase(number);
     }
   }
