@@ -148,6 +148,16 @@ TEST_F(Standing, ALinkThatLosesOnlyUnderTrafficStaysOutLongerEachTime) {
   EXPECT_FALSE(is_out());
 }
 
+TEST(Relapse, CostsNoMoreForEarlierFailures) {
+  LinkStanding standing;
+  Instant now{1h};
+  for (int failure = 0; failure < 4; ++failure) standing.note_failure(now += 1s);
+  for (const unsigned grade : {3, 0, 3, 0})
+    standing.hear({.liveness = Liveness::kAlive, .loss_grade = grade}, now += 1s);
+  EXPECT_TRUE(standing.is_held_down(now + 1s));
+  EXPECT_FALSE(standing.is_held_down(now + 1500ms));
+}
+
 TEST_F(Standing, NeedEndsAHold) {
   lose_only_under_traffic();
   returns_within(15s);

@@ -56,18 +56,18 @@ void LinkStanding::hear(const LinkVerdict& verdict, Instant now) {
 // Polls cannot show that a link which loses only under traffic is mended, so it sits out its probation.
 void LinkStanding::follow_loss(bool was_lossy, Instant now) {
   if (loss_grade_ > 0 && !was_lossy && now < std::max(on_probation_until_, last_lossy_) + kRelapseWithin) {
-    if (now >= std::max(on_probation_until_, held_until_)) penalty_.add(kForRelapse, now);
+    if (now >= std::max(on_probation_until_, held_until_)) relapses_.add(kForRelapse, now);
     has_relapsed_ = true;
   }
   if (loss_grade_ > 0 || !was_lossy) return;
   last_lossy_ = now;
   if (std::exchange(has_relapsed_, false))
-    on_probation_until_ = now + penalty_.hold(kFirstHold, kLongestAfterRelapse, now);
+    on_probation_until_ = now + relapses_.hold(kFirstHold, kLongestAfterRelapse, now);
 }
 
 void LinkStanding::note_failure(Instant now) {
-  penalty_.add(std::clamp(kMostForFailures - penalty_.value(now), 0.0, 1.0), now);
-  owed_hold_ = penalty_.hold(kFirstHold, kLongestAfterFailure, now);
+  failures_.add(std::clamp(kMostForFailures - failures_.value(now), 0.0, 1.0), now);
+  owed_hold_ = failures_.hold(kFirstHold, kLongestAfterFailure, now);
 }
 
 void LinkStanding::note_return(Instant now, Duration round_trip) {

@@ -1,5 +1,5 @@
 // What the workers' verdicts make of one port: whether to cost its link out, and for how long (rules L4 and
-// L5). One penalty, for failures and relapses alike, outlives a session.
+// L5). Its penalties, for failures and for relapses, outlive a session.
 #pragma once
 
 #include <vector>
@@ -43,7 +43,8 @@ class LinkStanding {
   HealthReason reason_{};
   Instant silent_since_ = kNever;
 
-  DecayingPenalty penalty_{30s};
+  DecayingPenalty failures_{30s};
+  DecayingPenalty relapses_{30s};
   Duration owed_hold_{};  // For its last failure.
   Instant held_until_{};
   Instant last_lossy_ = Instant::min();
