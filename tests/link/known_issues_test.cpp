@@ -8,24 +8,6 @@
 namespace plantain {
 namespace {
 
-TEST(Grades, StillComeLateForLossInOneClassOfALongLink) {
-  int late = 0;
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    TwoEnds pair(seed);
-    pair.set_both({.delay = 150ms});
-    tell_capacity(pair.ends[0], 100);
-    settle(pair);
-    const std::vector<Flow> flows{{5}, {.mbps = 1, .tos = kVoiceTos}};
-    play(pair, flows, 2s);
-    pair.ends[0].fibre.filters_out = [&](ByteView, std::uint8_t tos) {
-      return tos >> 2 == kVoiceTos >> 2 && pair.random.chance(0.4);
-    };
-    play(pair, flows, 2s);
-    late += pair.was_ever_costed_out() ? 0 : 1;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
-}
-
 TEST(Repair, StillFallsBehindOnAFastLinkThatLosesHalf) {
   TwoEnds pair;
   pair.set_both({.delay = 20ms});

@@ -1,4 +1,4 @@
-// Rule L5's known issues: grades that are given wrongly, or late.
+// Rule L5: grades that might be given wrongly, or late.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -33,7 +33,7 @@ TEST(Grades, StillFallOnSomeLinksThatAreOnlyFull) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(graded, 0), "graded");
 }
 
-TEST(Grades, StillMissASlightLossOnAFullLink) {
+TEST(Grades, FindASlightLossThatBeginsOnAFullLink) {
   const auto is_graded = [](TwoEnds& pair) {
     pair.set_both({.delay = 10ms, .mbps = 5, .queue = 50ms});
     settle(pair);
@@ -42,21 +42,127 @@ TEST(Grades, StillMissASlightLossOnAFullLink) {
     play(pair, {{8}}, 5s);
     return was_graded(pair);
   };
+  EXPECT_TRUE(always(30, is_graded));
+}
+
+TEST(Grades, StillMissASlightLossThatAFullLinkHasHadAllAlong) {
+  const auto is_graded = [](TwoEnds& pair) {
+    pair.set_both({.delay = 10ms, .mbps = 5, .queue = 50ms});
+    settle(pair);
+    pair.ends[0].fibre.loss = 0.03;
+    play(pair, {{8}}, 8s);
+    return was_graded(pair);
+  };
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always(30, is_graded)), "is_graded");
 }
 
-TEST(Grades, StillTakeSuddenReorderingForLoss) {
+TEST(Grades, StillTakeBurstsIntoASmallBucketForLoss) {
   const auto stays_clean = [](TwoEnds& pair) {
-    const Duration delay = pair.random.between(0ms, 10ms);
-    pair.set_both({.delay = delay});
+    pair.set_both({.mbps = 10, .queue = 0ms, .bucket_bytes = 4000});
     settle(pair);
-    const double mbps = pair.random.chance(0.5) ? 0.1 : 0.8;
-    play(pair, {{mbps}}, 1s);
-    pair.set_both({.delay = delay, .reorder = pair.random.chance(0.5) ? 1 : 0.2, .reordered_by = 60ms});
-    play(pair, {{mbps}}, 4s);
+    pair.offer(7.1, 8s, 300);
     return !was_graded(pair);
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always(200, stays_clean)), "stays_clean");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always(30, stays_clean)), "stays_clean");
+}
+
+TEST(Grades, ComeInTimeOnTheLongestLink) {
+  for (const double mbps : {2, 10}) {
+    const auto is_graded_soon = [mbps](TwoEnds& pair) {
+      pair.set_both({.delay = 300ms});
+      settle(pair);
+      play(pair, {{mbps}}, 2s);
+      pair.ends[0].fibre.loss = 0.2;
+      play(pair, {{mbps}}, 1600ms);
+      return was_graded(pair);
+    };
+    EXPECT_TRUE(always(10, is_graded_soon)) << mbps;
+  }
+}
+
+TEST(Grades, StillComeLateOnTheLongestLinkIfTrafficRisesWithTheLoss) {
+  const auto is_graded_soon = [](TwoEnds& pair) {
+    pair.set_both({.delay = 300ms});
+    settle(pair);
+    pair.ends[0].fibre.loss = 0.2;
+    play(pair, {{2}}, 2s);
+    return was_graded(pair);
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always(30, is_graded_soon)), "is_graded_soon");
+}
+
+TEST(Grades, SpareALongLinkWhosePolicerASurgeMeets) {
+  for (const std::uint8_t tos : {std::uint8_t{0}, kVoiceTos}) {
+    const auto stays_clean = [tos](TwoEnds& pair) {
+      pair.set_both({.delay = 300ms, .mbps = 10, .queue = 0ms, .bucket_bytes = 25'000});
+      settle(pair);
+      play(pair, {{8}}, 3s);
+      play(pair, {{8}, {.mbps = 4, .tos = tos}}, 2500ms);
+      return !was_graded(pair);
+    };
+    EXPECT_TRUE(always(5, stays_clean)) << +tos;
+  }
+}
+
+TEST(Grades, SpareALinkThatStallsOftenAndLosesWhatItIsSentMeanwhile) {
+  for (const Duration stall : {5ms, 20ms}) {
+    const auto stays_clean = [stall](TwoEnds& pair) {
+      settle(pair);
+      for (int count = 0; count < 20; ++count) {
+        pair.offer(4, 250ms, 500);
+        pair.set_both({.loss = 1});
+        pair.offer(4, stall, 500);
+        pair.set_both({});
+      }
+      return !was_graded(pair);
+    };
+    EXPECT_TRUE(always(5, stays_clean)) << stall / 1ms;
+  }
+}
+
+TEST(Grades, FindLossAmidReordering) {
+  const auto is_graded = [](TwoEnds& pair) {
+    pair.set_both({.delay = 5ms, .reorder = 0.5, .reordered_by = 60ms});
+    settle(pair);
+    play(pair, {{4}}, 3s);
+    pair.ends[0].fibre.loss = 0.1;
+    play(pair, {{4}}, 3s);
+    return was_graded(pair);
+  };
+  EXPECT_TRUE(always(10, is_graded));
+}
+
+TEST(Grades, TakeNoSuddenReorderingForLoss) {
+  for (const auto& [mbps, seeds] : {std::pair{0.1, 200}, {0.8, 100}, {2.0, 20}, {40.0, 2}}) {
+    const auto stays_clean = [rate = mbps](TwoEnds& pair) {
+      const Duration delay = pair.random.between(0ms, 10ms);
+      pair.set_both({.delay = delay});
+      settle(pair);
+      play(pair, {{rate}}, 1s);
+      pair.set_both({.delay = delay, .reorder = pair.random.chance(0.5) ? 1 : 0.2, .reordered_by = 60ms});
+      play(pair, {{rate}}, 4s);
+      return !was_graded(pair);
+    };
+    EXPECT_TRUE(always(seeds, stays_clean)) << mbps;
+  }
+}
+
+TEST(Grades, ComeInTimeForLossInOneClassOfALongLink) {
+  int late = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    TwoEnds pair(seed);
+    pair.set_both({.delay = 150ms});
+    tell_capacity(pair.ends[0], 100);
+    settle(pair);
+    const std::vector<Flow> flows{{5}, {.mbps = 1, .tos = kVoiceTos}};
+    play(pair, flows, 2s);
+    pair.ends[0].fibre.filters_out = [&](ByteView, std::uint8_t tos) {
+      return tos >> 2 == kVoiceTos >> 2 && pair.random.chance(0.4);
+    };
+    play(pair, flows, 2s);
+    late += pair.was_ever_costed_out() ? 0 : 1;
+  }
+  EXPECT_EQ(late, 0);
 }
 
 TEST(Grades, StillComeLateForAClassThatHasLatelyMetItsLimit) {

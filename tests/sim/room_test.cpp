@@ -380,13 +380,12 @@ TEST(Room, StillTriesAWayOfUnknownRateSecondsAfterASlightLossBegins) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, kMostLoss), "worst");
 }
 
-TEST(Room, StillLeavesALongLossyLinkLate) {
+TEST(Room, ALongLossyLinkIsLeftInTime) {
   LoadStory story = triangle({kA, kB, 100, kUnstated, 10, 300ms}, 100, kUnstated,
                              {{0s, Offer{0, 4}}, {4s, SetLoss{0, 0.2}}});
   double worst = 0;
   for (story.seed = 1; story.seed <= 10; ++story.seed) worst = std::max(worst, loss_after(story, 2s, 3s));
-  EXPECT_LT(worst, 0.6);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, kMostLoss), "worst");
+  EXPECT_LE(worst, kMostLoss);
 }
 
 // Any change of timing makes other seeds fail, so their number is judged. Lower it as the router improves.

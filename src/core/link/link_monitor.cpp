@@ -8,6 +8,10 @@ namespace plantain {
 namespace {
 
 constexpr std::size_t kMostArrivingTogether = 2;
+// What a stall has swallowed is found missing at once, and repaired within this.
+constexpr Duration kLongestIncident = 10ms;
+// Less delay than this may be the hosts'.
+constexpr Duration kShortestQueue = 2 * kAcknowledgementDelay;
 
 }  // namespace
 
@@ -24,22 +28,32 @@ void LinkMonitor::note_progress(TrafficClass traffic_class, const OutboundStream
     rate->note_pause();
   if (progress.answered)
     note_answer(traffic_class, *progress.answered, progress.delivery.missing <= progress.arrived, now);
-  count_data(progress.delivery);
   silence.note_arrivals(progress.arrived);
   reordering.note_arrived(progress.arrived);
   note_late(progress.late);
   rate->note_delivery(traffic_class, progress.delivery, now);
-  if (!progress.transit) return;
-  silence.note_round_trip(now - progress.transit->sent - held);
-  rate->note_transit(traffic_class, *progress.transit, now);
-  if (rate->suspects_congestion(now)) silence.note_strain(now);
+  if (progress.transit) {
+    silence.note_round_trip(now - progress.transit->sent - held);
+    rate->note_transit(traffic_class, *progress.transit, now);
+    if (rate->suspects_congestion(now)) silence.note_strain(now);
+    queue_ = rate->delay_of(traffic_class);
+    longest_queue_ = std::max(longest_queue_, queue_);
+  }
+  count_data(traffic_class, progress.delivery);
 }
 
-void LinkMonitor::count_data(const Delivery& delivery) {
+void LinkMonitor::count_data(TrafficClass traffic_class, const Delivery& delivery) {
   const auto examined = static_cast<double>(delivery.in_time + delivery.missing);
   tally_.sent += examined;
   tally_.data += examined;
-  tally_.missed += static_cast<double>(delivery.missing);
+  const auto missed = static_cast<double>(delivery.missing);
+  tally_.missed += missed;
+  tally_.overtaken += static_cast<double>(delivery.overtaken);
+  class_tallies_[raw(traffic_class)].add(
+      {examined, missed, static_cast<double>(delivery.datagrams), static_cast<double>(delivery.bytes)});
+  if (queue_ < std::max(longest_queue_ * 3 / 4, kShortestQueue)) return;
+  tally_.queued += examined;
+  tally_.missed_queued += missed;
 }
 
 void LinkMonitor::note_poll(TrafficClass traffic_class, const OutboundStream::PollOutcome& outcome,
@@ -47,8 +61,9 @@ void LinkMonitor::note_poll(TrafficClass traffic_class, const OutboundStream::Po
   const bool was_proven = is_proven_;
   silence.note_round_trip(now - outcome.sent);
   note_answer(traffic_class, outcome.sent, outcome.lost <= outcome.arrived, now);
-  count_data(outcome.delivery);
+  count_data(traffic_class, outcome.delivery);
   tally_.explained += outcome.late;
+  tally_.late += outcome.late;
   rate->note_delivery(traffic_class, outcome.delivery, now);
   tally_.sent += outcome.arrived;
   if (!was_proven || outcome.lost == 0) return;
@@ -83,6 +98,9 @@ void LinkMonitor::note_losses(TrafficClass traffic_class, std::size_t datagrams,
   if (rate->is_full_apart(traffic_class, now)) return;
   if (rate->suspects_congestion(now)) last_suspected_ = now;
   (now <= swallowed_until_ ? tally_.swallowed : tally_.lost) += static_cast<double>(datagrams);
+  const bool is_new_incident = datagrams > 0 && now >= incident_began_ + kLongestIncident;
+  if (is_new_incident) incident_began_ = now;
+  tally_.followers += static_cast<double>(datagrams - is_new_incident);
 }
 
 void LinkMonitor::note_dropped_there(TrafficClass traffic_class, std::uint32_t in_all) {
@@ -102,7 +120,8 @@ void LinkMonitor::review(unsigned workers, Instant now) {
   Overrun overrun{.last_suspected = last_suspected_, .round_trip = silence.round_trip()};
   if (const Instant found = rate->found_full(); found != Instant{}) overrun.last_proved = found;
   overrun.own_loss = rate->own_loss();
-  loss_ = meter_->review(std::exchange(tally_, {}), overrun, now);
+  loss_ = meter_->review(std::exchange(tally_, {}), overrun, now, std::exchange(class_tallies_, {}));
+  longest_queue_ -= longest_queue_ / 16;
 }
 
 HealthEvidence LinkMonitor::evidence(Instant now) const {
@@ -117,6 +136,7 @@ HealthEvidence LinkMonitor::evidence(Instant now) const {
 
 void LinkMonitor::note_late(std::size_t datagrams) {
   tally_.explained += static_cast<double>(datagrams);
+  tally_.late += static_cast<double>(datagrams);
   reordering.note_late(datagrams);
 }
 

@@ -58,13 +58,17 @@ class LinkMonitor {
 
  private:
   void note_answer(TrafficClass traffic_class, Instant sent, bool was_mostly_delivered, Instant now);
-  void count_data(const Delivery& delivery);
+  void count_data(TrafficClass traffic_class, const Delivery& delivery);
   Liveness liveness(Instant now) const;
 
   SharedLossMeter meter_;
   LossTally tally_;
+  ClassTallies class_tallies_;
+  Duration queue_{};  // In the underlay.
+  Duration longest_queue_{};
   LossFinding loss_;
   Instant last_suspected_ = Instant::min();
+  Instant incident_began_ = Instant::min();
   Instant last_dense_loss_ = Instant::min();
   std::array<std::uint32_t, kTrafficClasses> dropped_there_{};
   ClassWatch classes_;

@@ -48,6 +48,11 @@ class LinkRates {
   // one.
   double rate_of_mix() const;
 
+  // Beyond the usual.
+  Duration delay_of(TrafficClass traffic_class) {
+    return controller_of(traffic_class).delay_of(traffic_class);
+  }
+
   // Whether this class's losses may be due to a limit of its own.
   bool is_full_apart(TrafficClass traffic_class, Instant now) const;
 

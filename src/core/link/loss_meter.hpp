@@ -8,17 +8,23 @@
 #include "core/link/link_constants.hpp"
 #include "core/link/link_verdict.hpp"
 #include "core/link/shared_part.hpp"
+#include "core/link/sudden_loss.hpp"
 
 namespace plantain {
 
 // What one worker has learnt since its last review.
 struct LossTally {
-  double sent = 0;    // Whose fate is known.
-  double data = 0;    // Of those.
-  double missed = 0;  // Of those, at first sight. Some may only be late.
+  double sent = 0;       // Whose fate is known.
+  double data = 0;       // Of those.
+  double missed = 0;     // Of those, at first sight. Some may only be late.
+  double overtaken = 0;  // So many that were missed have come after all.
+  double queued = 0;     // Of the data, what met a queue near the longest of late.
+  double missed_queued = 0;
   double lost = 0;
   double swallowed = 0;       // Lost in a silence, and not counted in `lost`.
+  double followers = 0;       // Of both, those that were lost together with an earlier one.
   double explained = 0;       // Losses that the receiver disowns: they came late, or its socket dropped them.
+  double late = 0;            // Of those.
   double poll_incidents = 0;  // Runs of lost polls.
   bool lost_a_repair = false;
 
@@ -47,7 +53,8 @@ struct LossFinding {
 class LossMeter {
  public:
   // Each worker calls it once every kReviewInterval.
-  LossFinding review(const LossTally& tally, const Overrun& overrun, Instant now);
+  LossFinding review(const LossTally& tally, const Overrun& overrun, Instant now,
+                     const ClassTallies& classes = {});
   // The losses so far had a cause that is no more, or that may not be the link. A grade stands.
   void forgive();
 
@@ -64,14 +71,19 @@ class LossMeter {
   void add(const LossTally& tally, Instant now);
   Period total() const;
   double least_loss();
+  bool has_lately_paused();
+  double unqueued_part() const;
   double own_part(const Overrun& overrun, Instant now);
   void charge(const Overrun& overrun, Instant now);
   bool has_clearly_stopped();
-  void regrade(Instant now);
+  bool is_pattern(Duration round_trip);
+  void regrade(Duration round_trip, Instant now);
 
   std::array<Period, kPeriods> periods_{};
   std::uint64_t present_ = 0;  // Periods since the clock's epoch.
-  double unspent_ = 0;         // Explained, before it was known to be lost.
+  ClassTallies classes_;       // Of the present one.
+  SuddenLoss sudden_;
+  double unspent_ = 0;  // Explained, before it was known to be lost.
   Instant overrun_since_ = kNever;
   Instant last_overrun_ = Instant::min();
   LossFinding finding_;
