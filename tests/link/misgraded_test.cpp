@@ -66,7 +66,7 @@ TEST(Grades, StillTakeBurstsIntoASmallBucketForLoss) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always(30, stays_clean)), "stays_clean");
 }
 
-TEST(Grades, ComeInTimeOnTheLongestLink) {
+TEST(Grades, ComeInTimeOnTheLongestLinkAndOutlastItsTraffic) {
   for (const double mbps : {2, 10}) {
     const auto is_graded_soon = [mbps](TwoEnds& pair) {
       pair.set_both({.delay = 300ms});
@@ -74,7 +74,12 @@ TEST(Grades, ComeInTimeOnTheLongestLink) {
       play(pair, {{mbps}}, 2s);
       pair.ends[0].fibre.loss = 0.2;
       play(pair, {{mbps}}, 1600ms);
-      return was_graded(pair);
+      if (!was_graded(pair)) return false;
+      pair.ends[0].verdicts.clear();
+      pair.run_for(8s);
+      return std::ranges::none_of(pair.ends[0].verdicts,
+                                  [](const auto& entry) { return entry.second.loss_grade == 0; }) &&
+             pair.ends[0].gauge(LinkGauge::kLossPerMillion) > 100'000;
     };
     EXPECT_TRUE(always(10, is_graded_soon)) << mbps;
   }

@@ -180,7 +180,10 @@ void LossMeter::charge(const Overrun& overrun, Instant now) {
   const auto lossy_periods = std::ranges::count_if(periods_, has_lost);
   const double part = may_be_overrun && lossy_periods > 0 ? own_part(overrun, now) : 1;
   for (Period& period : periods_) {
-    const double charged = part * (period.lost + (lossy_periods >= kLastingPeriods ? period.swallowed : 0));
+    // Polls overrun no link, though nothing tells the rate controller so once traffic has left.
+    const bool is_idle = finding_.grade > 0 && 2 * period.data < period.sent;
+    const double charged =
+        (is_idle ? 1 : part) * (period.lost + (lossy_periods >= kLastingPeriods ? period.swallowed : 0));
     // What a grade rests on stays charged, or it would end as soon as an excuse held again.
     period.charged =
         finding_.grade > 0 ? std::clamp(period.charged, charged, period.lost + period.swallowed) : charged;
@@ -217,7 +220,7 @@ bool LossMeter::is_pattern(Duration round_trip) {
   if (all.lost_a_repair) return periods >= kHarmfulPeriods;
   // A stall is no fault of the link, and loses all that is sent in it.
   const bool may_be_stalls = all.followers > 0 && !does_harm(finding_.share, round_trip) &&
-                             all.lost + all.swallowed - all.followers < all.sent * kHarmlessLoss / 2;
+                             all.lost + all.swallowed - all.followers < all.sent * kHarmlessLoss;
   return periods >= kHarmlessPeriods && !may_be_stalls;
 }
 
