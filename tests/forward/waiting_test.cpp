@@ -64,18 +64,18 @@ TEST_F(WaitingPacket, KeepsItsPathIfItsFlowMovesOnlyAsTheDoubtEnds) {
   EXPECT_THAT(network.visits, ElementsAre(1, 2, 3));
 }
 
-// A quarter of 200 Mbit/s, for 200 ms.
-TEST_F(WaitingPacket, StillLosesItsPathIfAMebibyteWaitsWithIt) {
+// A quarter of 200 Mbit/s, for 200 ms. What leaves beside a suspect link is downgraded.
+TEST_F(WaitingPacket, StillLeavesDuringTheDoubtIfAMebibyteWaitsWithIt) {
   constexpr std::size_t kPackets = 1000;
   for (std::size_t count = 1; count < kPackets; ++count) {
     network.inject(1, ip_packet(flow_between(1, 3), 1250));
     if (count % 5 == 0) network.run_for(1ms);
   }
+  const std::size_t left_early = network.deliveries.size();
   install(0, false);
   network.run();
   ASSERT_EQ(network.deliveries.size(), kPackets);
-  const std::size_t by_their_path = std::ranges::count(network.visits, 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(by_their_path, kPackets), "by_their_path");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(left_early, 0), "left_early");
 }
 
 // Router 2 dies. Its other neighbour notices first, so the route to 3 moves before router 1's own link fails.
