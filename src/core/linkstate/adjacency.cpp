@@ -565,15 +565,16 @@ void Adjacency::send_loads(Instant now) {
     }
     const std::uint64_t counter = session_->channel.seal(Channel::kControl, datagram);
     send(port, datagram);
-    take_from_data(datagram.size(), now);
-    if (std::ranges::any_of(load.adverts, &AdvertKey::holds_prefixes))
+    if (std::ranges::any_of(load.adverts, &AdvertKey::holds_prefixes)) {
       flooder.pace_prefixes(time_to_spare(datagram.size()), now);
+      take_from_data(datagram.size(), now);
+    }
     if (!flooder.awaits_acknowledgement()) session_->awaited_since = now;
     flooder.sent(std::move(load), manner, counter, datagram.size(), now);
   }
 }
 
-// Rule F9. Data that went on at its full pace beside it would overrun the link, and that passes for the
+// Rule F9. Data that went on at its full pace beside prefixes would overrun the link, and that passes for the
 // link's loss. A first table is not paced, and would leave it nothing.
 void Adjacency::take_from_data(std::size_t bytes, Instant now) {
   if (settings().capacity_mbps <= 0 || status() < LinkStatus::kUp || !session_->neighbor.synced) return;
