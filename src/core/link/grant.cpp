@@ -66,9 +66,14 @@ void Grantee::hear(std::uint64_t grant, Instant now) {
 }
 
 bool Grantee::admits(Minorities::Kind kind, unsigned hops, std::size_t bytes, Instant now) {
-  // A worker that seldom gets a core may use all that was granted since its last round.
-  const double credit = rate_ * (std::clamp(now - std::exchange(credited_, now), 0ns, kOverloadLasts) / 1.0s);
-  balance_ = std::min(balance_ + credit, std::max({rate_ * kLongestBurst, credit, balance_}));
+  // The neighbour pays for each message, so it must get runs of packets and not an even trickle.
+  constexpr Duration kInstalment = 20ms;
+  if (now >= credited_) {
+    // A worker that seldom gets a core may use all that was granted since its last round.
+    const Duration missed = std::min(now - std::exchange(credited_, now + kInstalment), kOverloadLasts);
+    const double credit = rate_ * ((missed + kInstalment) / 1.0s);
+    balance_ = std::min(balance_ + credit, std::max(rate_ * kLongestBurst, credit));
+  }
   const double most_debt = rate_ * kDebtForEachHop * std::min<double>(hops, kMostHopsCounted);
   if (balance_ <= -most_debt && !minorities_.include(kind)) return false;
   balance_ -= static_cast<double>(bytes);
