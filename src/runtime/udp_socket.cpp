@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "runtime/outgoing_message.hpp"
 #include "runtime/socket_address.hpp"
@@ -124,7 +125,19 @@ std::span<const ReceivedMessage> UdpSocket::receive(ReceiveBatch& batch, std::si
 int UdpSocket::send(const Destination& to, ByteView bytes, std::size_t segment_size) {
   OutgoingMessage message;
   const msghdr header = message.prepare(to, bound_address_, bytes, segment_size);
+  const bool is_segmented = segment_size != 0 && bytes.size() > segment_size;
+  if (is_segmented) forbid_fragments(true);
+  if (::sendmsg(descriptor(), &header, 0) >= 0) return 0;
+  if (errno != EMSGSIZE || is_segmented || !forbids_fragments_) return errno;
+  forbid_fragments(false);
   return ::sendmsg(descriptor(), &header, 0) >= 0 ? 0 : errno;
+}
+
+// By default Linux sets IPv4's DF on a lone datagram but not on segments, so a narrow path would pass only
+// those. While fragments are forbidden, it makes none of a lone datagram that it knows to be too long either.
+void UdpSocket::forbid_fragments(bool forbids) {
+  if (std::exchange(forbids_fragments_, forbids) == forbids) return;
+  set_option(descriptor(), SOL_IP, IP_MTU_DISCOVER, forbids ? IP_PMTUDISC_DO : IP_PMTUDISC_WANT);
 }
 
 std::uint64_t UdpSocket::drops() const {

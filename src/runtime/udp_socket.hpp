@@ -90,8 +90,11 @@ class UdpSocket {
   std::uint32_t mark() const;
 
  private:
+  void forbid_fragments(bool forbids);
+
   FileDescriptor descriptor_;
   IpAddress bound_address_;
+  bool forbids_fragments_ = false;
 };
 
 // See UdpOptions::coalesce.
