@@ -11,7 +11,10 @@ The same run now loses nothing. Bytes that are acknowledged late for want of roo
 
 **Tests.** `Repair.KeepsUpWithHeavyLossOnALongFastLink`, and `UntrustedNeighbor.CannotMapAGapThatItLeavesUndescribed`. **Cost.** Up to 200 bytes more in such a report.
 
-**Left.** The limit is higher, not gone: it returns once one worker has more than about 1,500 datagrams in a round trip at such a loss.
+**Later.** A listed gap takes the room of 64 mapped counters, so where gaps are close together the list now gives up its room to the map. A report of the same size describes up to 7,800 counters, and every reader of maps takes it.
+That also lets a fast link of 600 ms prove its rate behind a flooded policer, for which we had expected to need the receiver's count of bytes: `FullLinkTiming.ProvesTheRateBehind…`, `Repair.KeepsUpWithLossOnAFasterAndLongerLink`.
+
+**Left.** The limit is higher, not gone.
 And a 1 Mbit/s link that loses 20% in bursts of 30 datagrams still lost 97 of 3,440 packets, against 115 and 192 before. A later run lost 289. There are two causes.
 
 Only polls go into a burst. A link that has lately lost, and holds up data, is now polled every 3 ms, also within the reports' unused share. At 40% loss in bursts of 30, 6 of 100 runs of the model

@@ -36,4 +36,6 @@ With both, twenty seeds give 21% on average, and single ones as little as 17%. O
 
 - The first 2 s of a sudden overload still deliver a fraction of the later rate. A grant waits to see that it is no hiccup.
 - The ingress still spends shared CPU on packets that a later router sheds.
-- The hub of `overload-small.toml` carries less: 14,100, 15,800, 9,700 and 10,900 packets a second, against 23,200, 17,200 and 21,200 in the runs between them with shedding by age. We guess that an even trickle costs it a message for each packet.
+- The hub of `overload-small.toml` carries less: 14,100, 15,800, 9,700 and 10,900 packets a second, against 23,200, 17,200 and 21,200 in the runs between them with shedding by age. An even trickle costs it a message for each packet, so the sender now takes its grant 20 ms at a time.
+  In three alternating rounds the hub carried 13,200, 9,400 and 17,300 with that; 11,700, 6,600 and 15,400 without; and 16,200, 16,500 and 20,900 on 0.9.0.
+  In the third, the last 2 s of the overload were alike on 0.9.0 and now. The rest of the gap is at the onset, when a grant drains the 600 ms queue that 0.9.0 keeps.

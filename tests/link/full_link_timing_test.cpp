@@ -1,5 +1,4 @@
 // Rules L5 to L7: how soon a full link's rate and faults are known, and how soon its drops end.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/flows.hpp"
@@ -54,14 +53,13 @@ TEST(FullLinkTiming, VoiceSeldomMeetsTheQueueThatTestsTheRate) {
   EXPECT_LT(pair.delay_quantile(0.7, steady, kVoiceTos), 26500us);
 }
 
-// A known issue. The link is paced near its rate, but that is not proven, so it gets no price.
-TEST(FullLinkTiming, StillProvesNoRateBehindAFloodedPolicerOnTheLongestLink) {
+TEST(FullLinkTiming, ProvesTheRateBehindAFloodedPolicerOnTheLongestLink) {
   TwoEnds pair;
   pair.set_both({.delay = 300ms, .mbps = 50, .queue = 0ms, .bucket_bytes = 1'250'000});
   settle(pair);
   play(pair, {{200}}, 10s);
   const double learnt_mbps = pair.ends[0].links.figures(kPort)->rate(0) * 8e-6;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(learnt_mbps, 50, 5), "learnt_mbps");
+  EXPECT_NEAR(learnt_mbps, 50, 5);
 }
 
 }  // namespace

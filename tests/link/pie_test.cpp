@@ -10,13 +10,15 @@ namespace {
 // It sends one packet in each millisecond.
 class GuardedQueue {
  public:
-  // Returns how many packets are dropped.
-  int offer(double load, Duration time) {
+  // Returns how many packets are dropped. One in `light_one_in` is of a light flow.
+  int offer(double load, Duration time, int light_one_in = 0) {
     int dropped = 0;
     for (const Instant end = now_ + time; now_ < end; now_ += 1ms) {
       pie_.update(queued_, kPacket * 1000, now_);
       for (due_ += load; due_ >= 1; --due_) {
-        const bool drops = pie_.judge(queued_, false) == QueueVerdict::kDrop;
+        const bool is_light = light_one_in > 0 && ++offered_ % light_one_in == 0;
+        const bool drops = pie_.judge(queued_, false, is_light) == QueueVerdict::kDrop;
+        light_dropped += drops && is_light ? 1 : 0;
         dropped += drops ? 1 : 0;
         queued_ += drops ? 0 : kPacket;
       }
@@ -25,6 +27,8 @@ class GuardedQueue {
     return dropped;
   }
 
+  int light_dropped = 0;
+
  private:
   static constexpr std::size_t kPacket = 1000;
 
@@ -32,6 +36,7 @@ class GuardedQueue {
   Instant now_{1h};
   std::size_t queued_ = 0;
   double due_ = 0;
+  int offered_ = 0;
 };
 
 TEST(Pie, AFloodThatHasGoneCostsTheNextSmallExcessNothing) {
@@ -40,6 +45,16 @@ TEST(Pie, AFloodThatHasGoneCostsTheNextSmallExcessNothing) {
   queue.offer(0.9, 100ms);
   queue.offer(0.99, 1s);
   EXPECT_EQ(queue.offer(1.2, 100ms), 0);
+}
+
+TEST(Pie, SparesLightFlowsAndDropsAsManyFromTheOthers) {
+  GuardedQueue queue;
+  EXPECT_NEAR(queue.offer(1.2, 5s, 7), GuardedQueue().offer(1.2, 5s), 10);
+  EXPECT_EQ(queue.light_dropped, 0);
+}
+
+TEST(Pie, KeepsTheQueueShortThoughAllFlowsAreLight) {
+  EXPECT_NEAR(GuardedQueue().offer(1.2, 5s, 1), GuardedQueue().offer(1.2, 5s), 20);
 }
 
 }  // namespace

@@ -54,6 +54,12 @@ TEST_P(Guess, AWaveringDelayIsNoQueue) {
   }
 }
 
+TEST_P(Guess, ADelayThatKeepsPassingForALongQueueCostsNoPacket) {
+  const Instant start = pair.now;
+  play(pair, {{10}}, 6s, [&] { fibre.delay = delay + waver(140ms, 500ms, pair.now - start); });
+  EXPECT_EQ(lost_since(pair, start), 0);
+}
+
 TEST_P(Guess, AMuchLongerRouteIsNoQueue) {
   play(pair, {{2.7, 1400}}, 1s);
   for (TwoEnds::End& end : pair.ends) end.fibre.delay = 295ms;

@@ -58,6 +58,20 @@ TEST(Repair, KeepsUpWithHeavyLossOnALongFastLink) {
   expect_each_accounted_for(pair);
 }
 
+// More than the list and its share of the map can tell.
+TEST(Repair, KeepsUpWithLossOnAFasterAndLongerLink) {
+  TwoEnds pair;
+  pair.set_both({.delay = 40ms});
+  pair.run_for(1s);
+  pair.ends[0].fibre.loss = 0.3;
+  pair.offer(140, 1s, 1000);
+  const Instant steady = pair.now;
+  pair.offer(140, 1500ms, 1000);
+  pair.run_for(2s);
+  EXPECT_GE(pair.delivered_share(steady), 0.999);
+  expect_each_accounted_for(pair);
+}
+
 // A known issue. Only polls go into a burst, so one of 150 datagrams outlasts what the queue may hold.
 TEST(Repair, StillLosesPacketsToLongBurstsOnASlowLink) {
   TwoEnds pair;

@@ -51,16 +51,31 @@ ArrivalTime Arrivals::arrival(Instant now) const {
 
 Acknowledgement Arrivals::describe(RoomForGaps& room, Instant now) const {
   Acknowledgement ack{.highest = highest_, .arrival = arrival(now), .fence = fence_};
-  const std::size_t listed = std::min(gaps_.size(), room.listed);
-  std::size_t count = listed;
-  // What a fence refuses is always listed, so that any reader can check a hand-over.
-  while (count < gaps_.size() && gaps_[listed].first > fence_ &&
-         gaps_[count].last - gaps_[listed].first < room.counters_mapped) {
-    ++count;
+  constexpr std::size_t kCountersForAListedGap = 64;  // Which take as much room.
+  const auto described_with = [&](std::size_t listed) {
+    // What a fence refuses is always listed, so that any reader can check a hand-over.
+    if (listed == gaps_.size() || gaps_[listed].first <= fence_) return listed;
+    const std::uint64_t end =
+        gaps_[listed].first + room.counters_mapped + (room.listed - listed) * kCountersForAListedGap;
+    return static_cast<std::size_t>(std::partition_point(gaps_.begin() + static_cast<std::ptrdiff_t>(listed),
+                                                         gaps_.end(),
+                                                         [&](const Gap& gap) { return gap.last < end; }) -
+                                    gaps_.begin());
+  };
+  std::size_t listed = std::min(gaps_.size(), room.listed);
+  std::size_t count = described_with(listed);
+  // Where gaps are close together, the map holds more of them than the list.
+  for (std::size_t fewer = listed; count < gaps_.size() && fewer-- > 1;) {
+    if (const std::size_t more = described_with(fewer); more > count) {
+      listed = fewer;
+      count = more;
+    }
   }
   ack.mapped = count - listed;
-  room.listed -= listed;
-  if (ack.mapped > 0) room.counters_mapped -= gaps_[count - 1].last - gaps_[listed].first + 1;
+  const std::size_t mapped = ack.mapped > 0 ? gaps_[count - 1].last - gaps_[listed].first + 1 : 0;
+  const std::size_t beyond = mapped - std::min(mapped, room.counters_mapped);
+  room.counters_mapped -= mapped - beyond;
+  room.listed -= listed + (beyond + kCountersForAListedGap - 1) / kCountersForAListedGap;
   ack.gaps.assign(gaps_.begin(), gaps_.begin() + static_cast<std::ptrdiff_t>(count));
   if (count < gaps_.size()) ack.undescribed = highest_ - gaps_[count].first;
   return ack;

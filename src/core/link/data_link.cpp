@@ -142,10 +142,12 @@ bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
     return false;
   }
   if (!queue.is_guarded) return true;
-  const QueueVerdict verdict =
-      queue.is_overfull
-          ? QueueVerdict::kDrop
-          : queue.pie.judge(queue.stream.queued_bytes() + queue.bytes_elsewhere, (tos & kEcnBits) != 0);
+  const bool is_light =
+      queue.light_flows.include(record.payload, queue.stream.queue_delay(context_.now), context_.now);
+  const QueueVerdict verdict = queue.is_overfull
+                                   ? QueueVerdict::kDrop
+                                   : queue.pie.judge(queue.stream.queued_bytes() + queue.bytes_elsewhere,
+                                                     (tos & kEcnBits) != 0, is_light);
   if (verdict == QueueVerdict::kMark) record.header.flags |= RecordHeader::kCongested;
   figures_.events[LinkEvent::kQueueMarks].add(verdict == QueueVerdict::kMark);
   figures_.events[LinkEvent::kQueueDrops].add(verdict == QueueVerdict::kDrop);

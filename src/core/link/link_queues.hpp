@@ -5,6 +5,7 @@
 #include <array>
 #include <memory>
 
+#include "core/link/light_flows.hpp"
 #include "core/link/link_backlog.hpp"
 #include "core/link/link_context.hpp"
 #include "core/link/link_rates.hpp"
@@ -27,6 +28,7 @@ struct ClassQueue {
   double refused_lately = 0;        // Of those, in about the last kRefusalSpan.
   Pie pie;                          // Of this class in all workers,
   std::size_t bytes_elsewhere = 0;  // so it counts the others' queues too.
+  LightFlows light_flows;           // While it is guarded.
   Turn poll_turn;
   std::uint32_t size_findings = 0;  // Those of the link that it has heeded.
 };

@@ -19,6 +19,8 @@ constexpr Duration kLongestTarget = 60ms;
 constexpr double kTargetBytes = 16 * kUsualDatagram;
 // Traffic that ignores drops is cut off at this many times the target.
 constexpr double kLimitInTargets = 5;
+// Where all flows are light, they are spared only so many drops.
+constexpr double kMostOwed = 16;
 
 // The RFC's table of steps, which make a small probability change slowly.
 double scale_for(double probability) {
@@ -62,11 +64,22 @@ void Pie::update(std::size_t queued_bytes, double rate, Instant now) {
 
 // Unlike the RFC: once prices or routes have taken the excess away, what is left of the queue costs no
 // packet.
-QueueVerdict Pie::judge(std::size_t queued_bytes, bool is_ecn_capable) {
+QueueVerdict Pie::judge(std::size_t queued_bytes, bool is_ecn_capable, bool is_of_light_flow) {
   const auto bytes = static_cast<double>(queued_bytes);
   QueueVerdict verdict = draw(bytes, is_ecn_capable);
   if (verdict == QueueVerdict::kDrop && drains_unaided() && bytes <= kLimitInTargets * target_bytes_)
     verdict = is_ecn_capable ? QueueVerdict::kMark : QueueVerdict::kQueue;
+  // A flood heeds no drop, and a longer queue would only slow the search for the link's rate.
+  const bool is_flood = lately_.dropped > lately_.judged / 2;
+  if (is_short(bytes) || is_flood) drops_owed_ = 0;
+  if (is_of_light_flow && !is_flood && verdict == QueueVerdict::kDrop &&
+      drops_owed_ < std::min(kMostOwed, target_bytes_ / 2 / kUsualDatagram)) {
+    ++drops_owed_;
+    verdict = QueueVerdict::kQueue;
+  } else if (!is_of_light_flow && verdict == QueueVerdict::kQueue && drops_owed_ > 0 && !drains_unaided()) {
+    --drops_owed_;
+    verdict = is_ecn_capable ? QueueVerdict::kMark : QueueVerdict::kDrop;
+  }
   ++lately_.judged;
   lately_.dropped += verdict == QueueVerdict::kDrop ? 1 : 0;
   return verdict;
@@ -78,11 +91,15 @@ bool Pie::drains_unaided() const {
          lately_.seconds * (lately_.judged - lately_.dropped);
 }
 
+// Half of a slow link's target is two or three datagrams, which chance alone brings.
+bool Pie::is_short(double bytes) const {
+  return bytes < std::clamp(kTargetBytes / 2, target_bytes_ / 2, target_bytes_);
+}
+
 // Drops are spaced evenly, and not drawn (section 5.4).
 QueueVerdict Pie::draw(double bytes, bool is_ecn_capable) {
   if (bytes > kLimitInTargets * target_bytes_) return QueueVerdict::kDrop;
-  // Half of a slow link's target is two or three datagrams, which chance alone brings.
-  if (bytes < std::clamp(kTargetBytes / 2, target_bytes_ / 2, target_bytes_)) return QueueVerdict::kQueue;
+  if (is_short(bytes)) return QueueVerdict::kQueue;
   // The probability takes long to grow under a slight overload, and a mark costs no packet.
   if (is_ecn_capable && bytes > target_bytes_ && !std::exchange(has_marked_, true))
     return QueueVerdict::kMark;

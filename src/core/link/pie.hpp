@@ -21,10 +21,11 @@ class Pie {
   void update(std::size_t queued_bytes, double rate, Instant now);
   bool is_active() const { return probability_ > 0; }
   // While it is active.
-  QueueVerdict judge(std::size_t queued_bytes, bool is_ecn_capable);
+  QueueVerdict judge(std::size_t queued_bytes, bool is_ecn_capable, bool is_of_light_flow = false);
 
  private:
   QueueVerdict draw(double queued_bytes, bool is_ecn_capable);
+  bool is_short(double queued_bytes) const;
   bool drains_unaided() const;
 
   Instant updated_{};
@@ -33,6 +34,7 @@ class Pie {
   double target_bytes_ = 0;
   double probability_ = 0;
   double accumulated_ = 0;
+  int drops_owed_ = 0;  // By the heavy flows, for the light ones that were spared.
   bool has_marked_ = false;
 
   // Sums that fade within about kLongestBurst.

@@ -35,6 +35,8 @@ constexpr double kSurplusSeconds = 0.07;
 constexpr double kPressedSeconds = 0.87;
 constexpr double kMostAhead = 4;
 constexpr double kSameRate = 1.12;
+// More than rounds differ by chance.
+constexpr double kUnevenRates = 1.4;
 
 bool is_within(double factor, double a, double b) { return a < b * factor && b < a * factor; }
 
@@ -84,14 +86,29 @@ void RateController::take_round(Round round, Instant now) {
     wavered_ = now;
   if (wavered_ && now > *wavered_ + round_trip() + kPaceMemory) wavered_.reset();
   if (doubted_ && rate_ > 0 && now > *doubted_ + round_trip() + kPaceMemory) doubted_.reset();
+  if (now > own_delay_seen_ + kRateMemory) own_delay_ = {};
+  if (dip_ && !dip_->is_judged) look_for_wavering(*dip_, round, now);
   dip_ && !dip_->is_judged ? follow_dip(*dip_, round, now) : watch(round, now);
+}
+
+// While a queue stands, a bottleneck delivers at one rate. Otherwise the delay is the route's own, and each
+// time that it came again would teach a lower ceiling.
+void RateController::look_for_wavering(Dip& dip, const Round& round, Instant now) {
+  dip.longest_delay = std::max(dip.longest_delay, round.queue);
+  if (round.had_pause || round.is_behind || round.queue < kLongQueue / 2 || dip.is_for_loss || is_sure())
+    return;
+  dip.slowest = std::min(dip.slowest, round.rate());
+  dip.fastest = std::max(dip.fastest, round.rate());
+  if (dip.fastest < kUnevenRates * dip.slowest + kSlowestPace || dip.longest_delay > kLongestRoute) return;
+  own_delay_ = std::min(dip.longest_delay * 5 / 4, kLongestRoute);
+  own_delay_seen_ = now;
 }
 
 void RateController::watch(const Round& round, Instant now) {
   const bool is_probing = is_sure() && last_limited_ > round.first.sent;
   const bool is_alert = is_probing || is_draining_;
-  const bool queues =
-      round.queue > (is_alert ? least_queue() : kLongQueue) && !(is_probing && has_rested(round));
+  const bool queues = round.queue > std::max(is_alert ? least_queue() : kLongQueue, own_delay_) &&
+                      !(is_probing && has_rested(round));
   is_draining_ &= queues;
   // A round counts only if the loss had begun before it, and so any bucket was empty.
   const bool drops = loss_.has_begun() && round.losses.missing > 0;
@@ -102,7 +119,8 @@ void RateController::watch(const Round& round, Instant now) {
   if (std::max(round.rate(), lately_) < kSlowestPace * kUnsureRise && !round.is_behind) loss_.end();
   const bool is_losing = loss_.has_begun() && (round.losses.missing > 0 || round.is_behind);
   if (is_losing) last_excess_ = now;
-  const bool is_filling = round.queue > least_queue() && round.seconds > kSameRate * round.sending_seconds;
+  const bool is_filling =
+      round.queue > std::max(least_queue(), own_delay_) && round.seconds > kSameRate * round.sending_seconds;
   // Until a rate is proven the loss may be the link's own, and only a higher pace can show that.
   is_troubled_ = queues || is_filling || (is_losing && ((drops && rate_ > 0) || round.is_behind));
 
@@ -125,6 +143,7 @@ void RateController::begin_dip(const Round& round, bool is_for_loss, Instant now
              .was_sure = is_sure(),
              .symptom = std::exchange(spell_, {}),
              .is_for_loss = is_for_loss};
+  look_for_wavering(*dip_, round, now);
   loss_.end();
   rise_ = {};
   is_troubled_ = false;
@@ -212,6 +231,7 @@ void RateController::note_draining(Dip& dip, const Round& round, Instant now) {
 
 void RateController::prove_ceiling(Instant now) {
   rate_ = ceiling();
+  own_delay_ = {};
   found_full_ = last_near_rate_ = now;
 }
 
@@ -248,6 +268,7 @@ void RateController::judge_dip(Dip& dip, Duration queue, Instant now) {
   const bool had_overflowed = dip.is_for_loss && dip.met_a_queue && dip.was_overrun && !still_queues &&
                               expected >= ExcessLoss::kConvincing && dip.losses.missing <= 1;
   if (is_cured && is_telling) {
+    if (!dip.is_for_loss && dip.longest_delay < own_delay_) return;
     if (is_found_again || was_flooded || had_overflowed || is_within(kUnsureRise, ceiling(), rate_))
       prove_ceiling(now);
   } else if (!is_found_again && rate_ == 0 && unexplained < kUnsureRise * dip.symptom.arrived) {

@@ -75,8 +75,11 @@ class RateController {
     bool was_overrun = false;  // What arrived did not follow what was sent, so the queue is no longer route.
     Duration to_drain{};
     Duration queue_before{};
-    Tally drained;          // The rounds in which it still met a queue.
-    bool is_steady = true;  // Every round since it began has arrived at about the ceiling.
+    Tally drained;              // The rounds in which it still met a queue.
+    bool is_steady = true;      // Every round since it began has arrived at about the ceiling.
+    double slowest = kUnpaced;  // Of its rounds that met a long delay.
+    double fastest = 0;
+    Duration longest_delay{};
 
     Losses losses;
     bool is_judged = false;
@@ -95,6 +98,7 @@ class RateController {
   void follow_dip(Dip& dip, const Round& round, Instant now);
   void judge_dip(Dip& dip, Duration queue, Instant now);
   void note_draining(Dip& dip, const Round& round, Instant now);
+  void look_for_wavering(Dip& dip, const Round& round, Instant now);
   void prove_ceiling(Instant now);
   void shorten_trickle(Instant sent, Duration delay, Instant now);
   void add_surplus(double seconds);
@@ -125,6 +129,8 @@ class RateController {
   bool is_draining_ = false;        // It was too short for its queue.
   std::optional<Instant> doubted_;  // When it failed to end its symptom.
   std::optional<Instant> wavered_;  // When the delay last fell faster than a queue can.
+  Duration own_delay_{};            // Up to this, the delay has lately come and gone whatever was sent.
+  Instant own_delay_seen_{};
 
   std::uint32_t answered_ = 0;  // The odometer, at the latest that is no longer in flight.
   bool is_capped_ = false;
