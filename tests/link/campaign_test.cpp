@@ -44,8 +44,8 @@ TEST(Campaign, FullLinksCollapseNoMoreOftenThanBefore) {
 
 TEST(Campaign, LinksWithRoomLoseNoMoreOftenThanBefore) {
   const std::vector<Outcome> outcomes = play_seeds(play_link_with_room, 1, 240 / kFewerSeeds);
-  expect_no_more_often(outcomes, "failed", 0.19);
-  expect_no_more_often(outcomes, "false_rate", 0.04);
+  expect_no_more_often(outcomes, "failed", 0.085);
+  expect_no_more_often(outcomes, "false_rate", 0.01);
 }
 
 }  // namespace

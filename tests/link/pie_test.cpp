@@ -47,14 +47,17 @@ TEST(Pie, AFloodThatHasGoneCostsTheNextSmallExcessNothing) {
   EXPECT_EQ(queue.offer(1.2, 100ms), 0);
 }
 
-TEST(Pie, SparesLightFlowsAndDropsAsManyFromTheOthers) {
+// Of an excess of 1,000 packets, the queue may keep five targets and what is owed.
+constexpr int kLeastDropped = 1000 - 120 - 8;
+
+TEST(Pie, SparesLightFlowsAndDropsFromTheOthers) {
   GuardedQueue queue;
-  EXPECT_NEAR(queue.offer(1.2, 5s, 7), GuardedQueue().offer(1.2, 5s), 10);
+  EXPECT_GE(queue.offer(1.2, 5s, 7), kLeastDropped);
   EXPECT_EQ(queue.light_dropped, 0);
 }
 
 TEST(Pie, KeepsTheQueueShortThoughAllFlowsAreLight) {
-  EXPECT_NEAR(GuardedQueue().offer(1.2, 5s, 1), GuardedQueue().offer(1.2, 5s), 20);
+  EXPECT_GE(GuardedQueue().offer(1.2, 5s, 1), kLeastDropped);
 }
 
 }  // namespace
