@@ -25,7 +25,9 @@ def test_a_link_makes_its_datagrams_fit(network, is_silent):
     network.converge()
 
     def has_smaller_datagrams():
-        return a.router.port(1)["link"]["size_reductions"] if is_silent else a.router.counter("io", "mtu_lowered")
+        if is_silent:
+            return a.router.port(1)["link"]["size_reductions"]
+        return a.router.counter("io", "mtu_lowered")
 
     first = Stream(a, b, 40, size=1472)
     wait_for(has_smaller_datagrams, "smaller datagrams")
