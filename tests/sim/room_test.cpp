@@ -287,7 +287,10 @@ TEST(Room, APairKeepsUsingAShrunkenLinkIfItsOtherPathIsJustTooSmall) {
   LoadStory story =
       triangle({kA, kB, 80, kUnstated, 18}, 7, kUnstated, {{0s, Offer{0, 6.66}}, {3800ms, SetRate{0, 2.77}}});
   story.modes[kA] = story.modes[kB] = Mode::kMultipath;
-  expect_no_loss(story, 5s);
+  // Probes of the link still cost some of its packets now and then, but not for long.
+  for (story.seed = 1; story.seed <= 6; ++story.seed)
+    EXPECT_TRUE(loss_after(story, 5s, 3s) <= kMostLoss || loss_after(story, 12s, 3s) <= kMostLoss)
+        << story.seed;
 }
 
 TEST(Room, ALinkThatASlowPolicerShrinksIsLeft) {

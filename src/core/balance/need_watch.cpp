@@ -56,7 +56,8 @@ void NeedWatch::note(const LossyLink& link, const WaysRound& ways, const Graph& 
     if (!has_failed && lasts(*need_, link, ways, graph, now)) return;
     if (!need_->is_proven) {
       acquitted_[need_->culprit] = {ways.overrun_of(need_->culprit), now + kMemory,
-                                    does_more_harm(*need_, link) ? overflow_of(link) : 0};
+                                    does_more_harm(*need_, link) ? overflow_of(link) : 0,
+                                    traffic_of(link, absence_.heading).delivered};
     }
     absence_ = {.cost = link.cost, .since = now, .is_for_loss = true};
     looks_ahead = link.is_in_use;  // Another link may need it.
@@ -206,7 +207,9 @@ bool NeedWatch::is_acquitted(Address other, const WaysRound& ways) const {
   if (found == acquitted_.end()) return false;
   const WaysRound::DatedOverrun& tried = found->second.overrun;
   const WaysRound::DatedOverrun present = ways.overrun_of(other);
-  const bool has_grown = carriage_of(present.fact).offered() > kMargin * carriage_of(tried.fact).offered();
+  const double before = carriage_of(tried.fact).offered();
+  const bool has_grown =
+      carriage_of(present.fact).offered() > std::max(kMargin * before, before + found->second.traffic / 2);
   return present.fact.lost < found->second.lost_here || (present.since == tried.since && !has_grown) ||
          !ways.loses_over(other, Carriage::kMostResponsiveLoss / 2);
 }

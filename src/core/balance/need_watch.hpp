@@ -48,6 +48,7 @@ class NeedWatch {
     WaysRound::DatedOverrun overrun;
     Instant until;
     double lost_here = 0;  // If the link overflowed, and lost more.
+    double traffic = 0;    // What leaving it would add to that overrun.
   };
 
   double overflow_of(const LossyLink& link) const;
