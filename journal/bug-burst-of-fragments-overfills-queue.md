@@ -7,3 +7,4 @@
 - **Not chosen.** Counting every open datagram would let first pieces whose rest was lost shut out everybody else's. So one counts only while its latest piece is still in the queue.
 - **Tests.** `ABurstFromManySendersGetsAsManyWholeDatagramsThroughAsTheQueueHolds` and `FirstPiecesWhoseRestNeverComesTakeNoRoom`.
 - **Left.** A link whose rate is neither stated nor learnt cannot tell how much it has room for. The first burst of large datagrams that are not UDP is underestimated.
+- **Tried.** `experiments/edge-cures/growing-guess.patch` doubles the guess for a datagram that outgrows it, and gives that datagram up if the queue then has no room. Of the first burst still none arrived whole. To guess the largest size at first would refuse small datagrams that fit.

@@ -26,3 +26,13 @@ Making Linux discard a broken datagram with a malformed piece was given up on pa
 Losses inside the network could be told apart, if the ingress marked the datagrams that it saw whole. That has not been built.
 
 **The wrong guess** of the first design was that later traffic always pushes an orphan out. Whole datagrams gave their room back, so it did not.
+
+## Sweeping the host
+
+That option was later built, as `experiments/edge-cures/sweep-orphans.patch`. The egress holds nothing, and counts what each destination must be keeping. Past 3 MB it sends an empty fragment of the oldest broken datagram, at which Linux discards its pieces.
+
+With it `test_a_host_joins_fragments_again_soon_after_heavy_loss` and the comparison with Linux routers both passed, and none of 315,004 datagrams was spliced after a second of loss (one run each). It was not kept, for reasons that were read and not run:
+
+- It sends malformed packets in a customer's name, to hosts and firewalls that need not be Linux.
+- A host that was given more than 4 MB would lose sound datagrams that a plain router delivers. So would one whose pieces come by two egresses, if one lags by 3 MB.
+- Each worker counts alone, so several senders can still fill the host.
