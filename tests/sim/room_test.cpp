@@ -31,7 +31,7 @@ LoadStory legacy(std::size_t routers, std::vector<LoadStory::Link> links,
 }
 
 // The first link's way round is by c, and narrow from there on. The other demands go from c to b, and back.
-LoadStory triangle(LoadStory::Link direct, double narrow, bool is_stated,
+LoadStory triangle(const LoadStory::Link& direct, double narrow, bool is_stated,
                    std::vector<LoadStory::Step> steps) {
   LoadStory story =
       legacy(3, {direct, {kA, kC, 100, is_stated}, {kC, kB, narrow, is_stated}}, std::move(steps));
