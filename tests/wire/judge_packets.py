@@ -15,6 +15,7 @@ BEFORE_FORGETTING_S = 4  # by then the paths are final, and dropping a spare mus
 LONGEST_HOLD_S = 3  # of a link that has flapped (rule L4)
 LONGEST_WAIT_S = 15  # of a packet, in a paused router
 PLANNED = ("cost", "keys", "drain", "undrain", "bad_file", "add_prefixes", "own", "stop", "restart")
+LEAST_TIME_ON_A_CUT_LINK_S = 0.02
 
 
 def mended_but_graded(timeline, grades, time):
@@ -228,6 +229,18 @@ class PacketJudge(Judge):
             else:
                 self.counts["uncarriable"] += 1
 
+    def _was_taken_back_unseen(self, earlier, later):
+        """A link that the lab has cut shows no packet. So one may have lain on such a link, if it was passed
+        inside a router that had one."""
+        came = earlier.sent.time
+        for hop, other in zip(earlier.hops, later.hops):
+            if other.time < hop.time:
+                return hop.time > came + LEAST_TIME_ON_A_CUT_LINK_S and any(
+                    end[0] == hop.end[0] and end not in state.working
+                    for state in self.timeline.states_between(came, hop.time) for end in state.far_end)
+            came = hop.time
+        return False
+
     def _order(self):
         """A flow's packets on one path stay in order. One that a link reordered or lost may fall behind later
         ones, but may not pass an earlier one."""
@@ -239,7 +252,8 @@ class PacketJudge(Judge):
                 # One that was downgraded may have waited for another path, so it too may only fall behind.
                 key = journey.sent.flow, journey.path, journey.hops[-1].mark if journey.hops else 0
                 for earlier in filter(None, map(last_on_path.get, {key, (*key[:2], 0)})):
-                    in_order = earlier.deliveries[0].time <= journey.deliveries[0].time
+                    in_order = earlier.deliveries[0].time <= journey.deliveries[0].time \
+                        or self._was_taken_back_unseen(earlier, journey)
                     self.verdicts["flow_stays_in_order"].expect(in_order, earlier, journey)
                 if any(hop.overtaken for hop in journey.hops):
                     self.counts["reordered by the underlay"] += 1
