@@ -15,4 +15,4 @@ The first version still leaked at 1.7 s on the longest link: the near end was up
 
 **Tests.** `RestartOnTheWay.*`, where 10 of 54 cases leaked before, and `test_nor_does_a_router_that_restarts_before_a_long_link_to_the_owner`. The finder's script leaked nothing in 5 restarts.
 
-**Left.** A second independent model-run test restarted a router beside a long link that drops data. Its neighbour is then awaited until the link is given up, so the shorter prefix takes over after 2.5 to 3.1 s, where it was 1 s. We kept the fix, since a wrong exit is worse.
+It [made another wait too long](bug-blocked-link-awaited-too-long.md).
