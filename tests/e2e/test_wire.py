@@ -1,5 +1,6 @@
 """The checker in tests/wire judges from a packet capture alone. See tests/wire/README.md."""
 import json
+import pickle
 import struct
 import subprocess
 import sys
@@ -18,7 +19,7 @@ from decode import FLOODED, Advert, Alarm, Decoder, Direction, Graded, Repair, S
 from decode import on_steady_clock  # noqa: E402
 from judge_control import ControlJudge  # noqa: E402
 from judge_packets import mended_but_graded  # noqa: E402
-from merge import gaps_told, troubles, unplanned_stalls  # noqa: E402
+from merge import gaps_told, played_events, troubles, unplanned_stalls  # noqa: E402
 from obstacle import Obstacle  # noqa: E402
 from witness import LAYOUT, WITNESS_PORT, Witness  # noqa: E402
 
@@ -104,6 +105,15 @@ def test_a_clock_that_is_set_back_moves_no_packet():
 
     capture = [witness(1, 1.00, 5000), packet(5001.002), packet(1401.007), witness(2, 1.01, 1400)]
     assert [time for time, *_ in on_steady_clock(capture, 7)] == pytest.approx([1, 1.002, 1.007, 1.01])
+
+
+def test_the_lab_acts_on_time_though_the_witness_is_late(runs):
+    plan = pickle.loads((runs["lab"].folder / "plan.pickle").read_bytes())
+    late = [Witness(0, 7, number, number, False, 0, 0, event["at"] + 0.03, 0)
+            for number, event in enumerate([*plan.events, {"at": plan.duration}])]
+    planned, played = ([event["at"] for event in events if event["do"] == "restart"]
+                       for events in (plan.events, played_events(plan, 0, [late])))
+    assert played == planned != []
 
 
 def summary(first, last, sequences):

@@ -28,9 +28,13 @@ def reasons_for_failures(a, b, sites, fail, mend):
 
 def test_a_cut_is_proved_by_a_way_round_and_loses_nothing(network):
     a, b, c, d = build(network, "ab ac cd bd", timers={})
-    stream = Stream(a, b, 1)
+    stream, earlier = Stream(a, b, 1), []
+
+    def proofs():
+        return (a.router.log() + b.router.log()).count("still answers by a way round")
 
     def cut():
+        earlier.append(proofs())
         b.drop_data(a)
         a.drop_data(b)
 
@@ -38,8 +42,7 @@ def test_a_cut_is_proved_by_a_way_round_and_loses_nothing(network):
         a.mend()
         b.mend()
 
-    assert any("still answers by a way round" in a.router.log() + b.router.log()
-               for _ in reasons_for_failures(a, b, [d], cut, mend))
+    assert any(proofs() > earlier[-1] for _ in reasons_for_failures(a, b, [d], cut, mend))
     assert a.port(b)["link"]["inquiries"] > 0
     stream.run_for(20).expect_delivered()
 

@@ -34,7 +34,7 @@ def run_in_lab(ordeal, witness, zero, folder, options):
         with subprocess.Popen(command, cwd=folder, stdout=log, stderr=log):
             witness.clock.sleep_until(-1)
             network = Network.read(sorted(folder.glob("routers/*.toml")))
-            network.sending_lag_s = LAG_S
+            network.sending_lag_s, network.is_in_lab = LAG_S, True
             played = play(ordeal.events, network, witness, lambda state: None, lambda event, state: None)
         write_toml(folder / "faults.toml", {"events": [event for event in played if event["do"] in FILTERED]})
         subprocess.run([plantain, "check", "out", "--faults", "faults.toml", "--report", "lab-report.json"],

@@ -4,6 +4,7 @@ from itertools import groupby
 from operator import attrgetter
 
 from decode import Advert, Alarm, Answer, Heard, Hop, Silence
+from outside import FILTERED
 from truth import State, Timeline
 from witness import BOOTING, MOST_OVERTAKEN, PERIOD_S, SILENCE_S
 
@@ -50,7 +51,8 @@ def played_events(plan, place, lives):
                 yield happening("host_up", place, life[0].time, after.time)
             for event, state in zip(plan.events[played:max(0, after.played)], states[played:]):
                 if place in map(plan.network.host.get, state.routers_in(event)):
-                    yield event | {"at": before.time, "until": after.time}
+                    by_lab = plan.network.is_in_lab and event["do"] not in FILTERED
+                    yield event | {"at": event["at"] if by_lab else before.time, "until": after.time}
             played = max(played, after.played)
         if life[-1].time < plan.duration:
             yield happening("host_down", place, life[-1].time, life[-1].time + SILENCE_S)

@@ -21,6 +21,7 @@ class Network:
     """Routers are ids, and hosts places in the host list. A link's direction is its sending `end`:
     (router, port)."""
     sending_lag_s = 0  # the lab holds each datagram for its link's delay, before the capture sees it
+    is_in_lab = False  # the lab acts at the planned time, however late the witness is
 
     def __init__(self, configs, secrets, hosts):
         self.configs, self.secrets, self.hosts = {config["id"]: config for config in configs}, secrets, hosts
