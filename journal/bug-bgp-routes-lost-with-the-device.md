@@ -15,5 +15,5 @@ The recipe sets `keep_addr_on_down`, or the device loses its IPv6 address.
 
 An independent model-run test of the borders then left FRR without a customer's route for good, in two ways.
 
-- **The device bounced while zebra stood still for 1.5 s.** It read the shift and its end together. The shift now stays, and is the same for all routes, so BGP's choice among them does not change. That also spares the second rewriting. Test: `test_frrs_routes_return_though_it_stood_still_while_the_device_bounced`.
+- **The device bounced while zebra stood still for 1.5 s.** It read the shift and its end together. After a bounce it now lasts 10 s, and a zebra that stands still for longer would still miss it. A shift that stayed was built first, and undone: a second independent test lost a prefix for good to a floating route 5 above the cost. Test: `test_frrs_routes_return_though_it_stood_still_while_the_device_bounced`.
 - **An installed route went and returned within a millisecond,** as two borders restarted. Zebra refused BGP's route in between, and BGP saw no change. Such a route is now 1 higher for a second. A lasting change of one route would decide ties for good, and a change of all would rewrite every table at each flap. Test: `InstalledTable.GivesARouteThatReturnsAtOnceAnotherMetricForAWhile`.

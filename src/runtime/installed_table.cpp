@@ -12,8 +12,11 @@ constexpr std::size_t kRoutesPerStep = 256;
 constexpr std::uint32_t kHeldMetric = 1;
 constexpr Duration kLinkInterval = 200ms;
 constexpr Duration kLinkShare = 2ms;  // For each link, so that hundreds take little of a core.
-// More than a daemon that stands still can miss.
-constexpr std::uint32_t kShifts = 16;
+// Long enough that a busy daemon sees two changes, and not none. But it ends, since a route of the host's
+// with a slightly worse metric wins meanwhile.
+constexpr Duration kShiftTime = 1s;
+constexpr Duration kShiftTimeAfterFlush = 10s;
+constexpr std::uint32_t kShifts = 4;
 
 }  // namespace
 
@@ -42,14 +45,17 @@ void InstalledTable::check_now() {
 }
 
 // When the device goes down or loses its last address, Linux deletes the IPv4 routes by it without notice,
-// BGP's too. FRR writes those again only if their next hop changes, so all metrics do, and stay so: a busy
-// FRR would miss a change that ends.
+// BGP's too. FRR writes those again only if their next hop changes, so the metrics do for a while.
 Instant InstalledTable::step() {
   const Instant now = Instant::clock::now();
   const bool was_flushed = may_have_lost_routes();
   if (installed_.take_loss() || was_flushed) {
     check_now();
-    if (!has_igp_) shift_metrics();
+    const Instant until = now + (was_flushed ? kShiftTimeAfterFlush : kShiftTime);
+    if (!has_igp_)
+      shift_metrics(1 + losses_++ % kShifts, std::max(until, metric_shift_ != 0 ? shifted_until_ : now));
+  } else if (now >= shifted_until_) {
+    shift_metrics(0, kNever);
   }
   if (may_have_leftovers_) hold_everything(true);
   remove_leftovers();
@@ -66,7 +72,7 @@ Instant InstalledTable::step() {
   const bool checks_fence = surroundings_.follows_table && !routes_.may_lack_routes();
   const Instant due = std::min({checks_fence ? fence_.mend() : kNever, installed_.mend(),
                                 surroundings_.follows_table ? held_.mend() : kNever, igp_due,
-                                look_at_links_at_, quick_returns_.next_end()});
+                                look_at_links_at_, shifted_until_, quick_returns_.next_end()});
   is_behind_ = has_backlog || (igp_routes_ && !igp_routes_->has_read_main());
   return has_backlog ? now : due;
 }
@@ -143,9 +149,10 @@ bool InstalledTable::may_have_lost_routes() {
   return was_flushed;
 }
 
-void InstalledTable::shift_metrics() {
-  metric_shift_ = (metric_shift_ + 1) % kShifts;
-  routes_.take_all_again(true);
+void InstalledTable::shift_metrics(std::uint32_t shift, Instant until) {
+  metric_shift_ = shift;
+  shifted_until_ = until;
+  routes_.take_all_again(shift != 0);
   held_.check_now();
 }
 

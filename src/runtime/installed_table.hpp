@@ -55,7 +55,7 @@ class InstalledTable {
   void remove_leftovers();
   void look_at_links(Instant now);
   bool may_have_lost_routes();
-  void shift_metrics();
+  void shift_metrics(std::uint32_t shift, Instant until);
 
   const std::uint32_t table_;
   const int device_;
@@ -73,7 +73,9 @@ class InstalledTable {
   bool was_device_down_ = false;
   bool may_have_leftovers_ = true;
   bool is_behind_ = true;
+  std::uint32_t losses_ = 0;
   std::uint32_t metric_shift_ = 0;
+  Instant shifted_until_ = kNever;
   QuickReturns quick_returns_;
 };
 

@@ -35,16 +35,12 @@ def borders(network):
     return made
 
 
-def wait_for_metrics(borders, north, south, table=101, shifts=(0,)):
-    """In edge's table, and no other route of a router's. All are higher by one of `shifts`."""
-    def shift_found():
-        found = sorted((each["dst"], each["metric"]) for each in borders.routes("edge", table)
-                       if each.get("protocol") == "112" and each["dev"] == "pl0")
-        return [shift for shift in shifts if found == [(to, metric + shift) for to, metric in wanted]]
-
+def wait_for_metrics(borders, north, south, table=101):
+    """In edge's table, and no other route of a router's."""
     wanted = sorted((address, metric) for number, metric in enumerate([north, south], 1) if metric
                     for address in (f"10.255.0.{number}", f"fd00:255::{number}"))
-    wait_for(shift_found, wanted)
+    wait_for(lambda: wanted == sorted((each["dst"], each["metric"]) for each in borders.routes("edge", table)
+                                      if each.get("protocol") == "112" and each["dev"] == "pl0"), wanted)
 
 
 def test_installed_routes_follow_costs_drains_and_failures(borders):
@@ -57,10 +53,9 @@ def test_installed_routes_follow_costs_drains_and_failures(borders):
     wait_for_metrics(borders, None, 4_000_015)
     borders.set_norths_links("up")
     wait_for_metrics(borders, 20, 4_000_015)
-    changes = "ip route flush table 101", "ip link set pl0 down; ip link set pl0 up"
-    for least, change in enumerate(changes, 1):
+    for change in "ip route flush table 101", "ip link set pl0 down; ip link set pl0 up":
         borders.hosts["edge"].sh(change)
-        wait_for_metrics(borders, 20, 4_000_015, shifts=range(least, 16))
+        wait_for_metrics(borders, 20, 4_000_015)
     wait_for(lambda: "101, with 4 routes" in borders.routers["edge"].run("show", "status").stdout, "status")
 
 
