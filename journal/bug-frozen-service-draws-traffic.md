@@ -15,6 +15,8 @@
 
 Only those two were built. With a timeout of 2 s the finder's script delivered 749 of 800 beside BIRD and 800 beside FRR, so it is 1.8 s. A router that stands still alone has lost its routes by 1.5 s, and its sessions are spared.
 
+The first table saw only IPv4 and began empty. A second independent test found that it reset iBGP for good over IPv6 links, and in 4 of 47 reloads of the firewall (`test_the_backstop_spares_a_border_whose_links_use_ipv6_even_as_it_is_loaded`).
+
 **Tests.** `test_a_border_whose_whole_service_stands_still_draws_no_traffic` and `test_a_border_whose_whole_unit_is_killed_draws_no_traffic`. The second runs the unit's lines itself, not under systemd.
 
 **Cost.** A pause of the whole host for over 1.8 s can reset iBGP. A keepalive a second on each session. The rules' time for each datagram was not measured.

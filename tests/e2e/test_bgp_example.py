@@ -7,10 +7,11 @@ import time
 import pytest
 
 from bgp_speakers import Bird, Frr
-from borders import CIRCUITS, CUSTOMER, NEAR_NORTH, NEAR_SOUTH, PAGE, SPEAKERS, Borders
+from borders import CIRCUITS, CUSTOMER, NEAR_NORTH, NEAR_SOUTH, PAGE, SPEAKERS, Borders, from_page
 from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_sentinel import sentinel_of
+from wired_hosts import Host, endpoint
 
 pytestmark = pytest.mark.root
 
@@ -126,7 +127,7 @@ def test_a_border_that_stays_crashed_draws_no_traffic(borders):
 def test_a_border_that_stands_still_draws_no_traffic(borders):
     """The sentinel waits 0.6 s longer than the neighbours' 4 s."""
     wait_until_all_is_well(borders)
-    borders.hosts["north"].sh("nft delete table backstop")
+    borders.hosts["north"].sh("nft delete table inet backstop")
     borders.routers["north"].pause()
     try:
         wait_until_north_draws_no_traffic(borders, timeout=10)
@@ -173,6 +174,20 @@ def test_a_border_whose_processes_are_killed_with_no_service_manager_draws_no_tr
     borders.routers["north"].kill()
     time.sleep(3)
     expect_owed("via" in borders.hosts["first"].sh("ip route"), False, True)
+
+
+def test_the_backstop_spares_a_border_whose_links_use_ipv6_even_as_it_is_loaded(network):
+    near, far = Host(network), Host(network)
+    near.wire(far, "wire", "fd00:1::1/64", "fd00:1::2/64")
+    a = network.add("a", listen=endpoint("fd00:1::1"), access={"tun": "pl0"})
+    b = network.add("b", listen=endpoint("fd00:1::2"))
+    for port, address in zip(network.link(a, b), ("fd00:1::2", "fd00:1::1")):
+        port["neighbor"] = endpoint(address)
+    assert "expires" in near.sh(f"n=1\n{from_page('The host')}nft list set inet backstop running")
+    a.start(wrapper=near.wrapper)
+    b.start(wrapper=far.wrapper)
+    time.sleep(2)
+    wait_for(lambda: "expires" in near.sh("nft list set inet backstop running"), "a renewal")
 
 
 def test_no_packet_for_a_border_that_is_away_leaves_tcp_waiting(borders):
