@@ -14,6 +14,7 @@ constexpr Duration kLongestTrust = 60s;
 constexpr Duration kLongestTrustInFurtherPrefixes = 5s;
 // OSPFv3's database has no version. The factor spares a daemon that is slow to print it, or hangs.
 constexpr Duration kOspf3Interval = 750ms;
+constexpr Duration kLongestOspf3Interval = 5s;
 constexpr int kOspf3RestFactor = 30;
 
 const FrrDialect& dialect_of(const IgpConfig& config) {
@@ -48,19 +49,21 @@ std::shared_ptr<const IgpMap> IgpReader::read(Instant now) try {
   throw std::runtime_error(fmt::format("cannot understand FRR's database: {}", error.what()));
 }
 
-// Tunnels do not need it, and many hosts run none.
+// Tunnels do not need it, and many hosts run none. The last answer stands, as the routes of a daemon that
+// hangs do.
 void IgpReader::read_ospf3(Instant now) {
-  PrefixesByRouter found;
   const Instant began = Instant::clock::now();
   try {
     FrrTerminal terminal(config_.frr_sockets / "ospf6d.vty");
-    found = ospf3_prefixes(std::bind_front(&FrrTerminal::ask, &terminal));
+    PrefixesByRouter found = ospf3_prefixes(std::bind_front(&FrrTerminal::ask, &terminal));
+    if (found != ospf3_prefixes_) read_anyway_at_ = now;
+    ospf3_prefixes_ = std::move(found);
   } catch (const std::runtime_error& error) {
     spdlog::debug("igp: {}", error.what());
   }
-  read_ospf3_at_ = now + std::max(kOspf3Interval, kOspf3RestFactor * (Instant::clock::now() - began));
-  if (found != ospf3_prefixes_) read_anyway_at_ = now;
-  ospf3_prefixes_ = std::move(found);
+  const Instant ended = Instant::clock::now();
+  read_ospf3_at_ =
+      ended + std::clamp(kOspf3RestFactor * (ended - began), kOspf3Interval, kLongestOspf3Interval);
 }
 
 void IgpReader::read_database(FrrTerminal& terminal) {
