@@ -50,3 +50,6 @@ The last leaves out one IS-IS cut, during which the run was interrupted; it lost
 In the slow cuts that we looked at, the logs show up to 47 false alarms within 300 ms, on tunnels far from the cut. Our reading, not yet tested: a suspect tunnel has all that share any link with it polled,
 which on a host with no CPU to spare raises more alarms and more polls. Each false alarm then adds to every router's hesitation (rule L4), and one late box has as many alarms as it has tunnels.
 Counting them once for each box is the next thing to try.
+
+That was tried (`experiments/false-alarms/once-for-each-router.patch`), with 24 IS-IS routers, eight of them upgraded, beside six busy loops on two cores. In two runs of 12 cuts the median cut was 72 and 54 ms late with it, and 38 and 296 without; the second pair shared its cores with a compiler.
+That shows no gain, so it was left out. The worst packet was 660 ms late, and none was lost away from dead ends.

@@ -7,7 +7,7 @@ import pytest
 
 from known_issues import expect_owed, known_issue
 from test_sentinel import sentinel_of
-from test_stock_routers import FIRST
+from test_stock_routers import FIRST, SECOND, stock, traffic
 from test_stock_upgrades import make_network, start, way_of_customers
 
 pytestmark = pytest.mark.root
@@ -28,3 +28,15 @@ def test_a_firewalls_reload_leaves_a_frozen_services_traffic_with_the_igp(start)
         expect_owed(way_of_customers(network), "e0", known="pl0")
     finally:
         os.kill(sentinel, signal.SIGCONT)
+
+
+@known_issue("a tunnel has one pace and one queue for all its strands")
+def test_a_large_flow_that_fills_one_of_four_equal_links_spares_most_other_flows(start):
+    """The large one has 8 Mbit/s, and the 64 others 4 in all. The IGP alone would hurt a quarter of those."""
+    network = start([(3, 4, 10)] * 4 + [(1, 3, 10), (4, 2, 10)])
+    for link in range(4):
+        network.run_in(2, f"tc qdisc add dev e{link} root tbf rate 2500kbit burst 10k latency 30ms")
+    small, large = (traffic.Stream(network, stock.CARRIED, FIRST, SECOND, 1000, flows) for flows in (64, 1))
+    traffic.play([small, large, large], 500, 5)
+    hurt = {number % 64 for number in range(1000, 2500) if number not in small.delays}
+    expect_owed(len(hurt) > 0.6 * 64, False, True)

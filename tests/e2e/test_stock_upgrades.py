@@ -126,12 +126,9 @@ def test_a_large_flow_that_fills_one_equal_link_costs_other_flows_less_than_with
     network = start([(3, 4, 10)] * 4 + [(1, 3, 10), (4, 2, 10)])
     for link in range(4):
         network.run_in(2, f"tc qdisc add dev e{link} root tbf rate 6mbit burst 10k latency 30ms")
-    for _ in range(3):  # A stall of the host loses packets too.
-        small, large = (traffic.Stream(network, stock.CARRIED, FIRST, SECOND, 1000, n) for n in (64, 1))
-        traffic.play([small, large, large], 500, 4)
-        if sum(number not in small.delays for number in range(1000, 2000)) < 0.08 * 1000:
-            return
-    pytest.fail(f"{small.lost()} of 2,000 were lost")
+    small, large = (traffic.Stream(network, stock.CARRIED, FIRST, SECOND, 1000, flows) for flows in (64, 1))
+    traffic.play([small, large, large], 500, 5)
+    assert sum(number not in small.delays for number in range(1000, 2500)) < 0.08 * 1500
 
 
 def test_a_covering_prefix_takes_nothing_that_the_host_has_a_longer_route_for(make_network):
@@ -313,6 +310,13 @@ def test_an_ipv6_prefix_that_has_moved_beside_ospf_is_not_carried_to_its_old_box
     def way():
         return network.run_in(FIRST, "sh", "ip route get fd00:2::1 iif cust1 2>&1 || :")
 
+    def origins():
+        (area,) = json.loads(subprocess.check_output(
+            ["vtysh", "--vty_socket", network.frrs[FIRST].folder, "-d", "ospf6d", "-c",
+             "show ipv6 ospf6 database intra-prefix json"]))["areaScopedLinkStateDb"]
+        return {each["advRouter"] for each in area["lsa"]
+                if each.get("payload") == "fd00:2::/64" and each["age"] < 3600}
+
     network = make_network([(1, 3, 10), (3, 2, 10)])
     route_ipv6(network, range(3))
     network.run_in(SECOND, "ip address add fd00:2::1/64 dev cust1")
@@ -323,7 +327,8 @@ def test_an_ipv6_prefix_that_has_moved_beside_ospf_is_not_carried_to_its_old_box
     wait_for(lambda: network.run_in(FIRST, "ip -6 route show fd00:2::/64") and "pl0" in way(), "both routes")
     network.run_in(2, "ip address add fd00:2::1/64 dev cust1")
     network.run_in(SECOND, "ip address del fd00:2::1/64 dev cust1")
-    wait_for(lambda: "dev e0" in way(), "the IGP's route")
+    wait_for(lambda: origins() == {network.name_in_igp(2)}, "OSPFv3 to move it")
+    wait_for(lambda: "dev e0" in way(), "the IGP's route", 2)
     assert way_of_customers(network) == "pl0"
 
 

@@ -45,15 +45,18 @@ def test_an_owner_that_stops_and_starts_leaves_nothing_to_another_borders_upstre
         stopped = time.monotonic()
         time.sleep(0.2)
         borders.start("north")
+        wait_for(lambda: any(each["dst"] == "10.255.0.1" for each in borders.routes("south", 101)), "north")
         gaps.append(time.monotonic() - stopped)
 
     borders.add_prefixes("north", *INTERNET)
     enter_at_south(borders)
     gaps = []
-    while not gaps or gaps[-1] > 0.9:  # Its prefixes are held for a second, which a busy host can exceed.
-        assert len(gaps) < 5, gaps
+    for _ in range(5):
         leaves_by(borders, "first")
         reached = upstreams_during(borders, restart)
+        # Its prefixes are held for a second from just before it ends, which a busy host can exceed.
+        if reached == {"first"} or gaps[-1] < 0.85:
+            break
     assert reached == {"first"}
     leaves_by(borders, "first")
 
@@ -251,7 +254,7 @@ def test_a_hidden_exit_may_select_by_source(borders):
     leaves_by(borders, "second")
     borders.hosts["south"].sh(f"ip route add 3fff::/20 from {CUSTOMER[1]} via fd00:16:2::2 table 102;"
                               "ip route del ::/0 table 102")
-    wait_for(lambda: "default" not in copies(), "no copy")
+    wait_for(lambda: "default" not in copies() and " from " in copies(), "the copies to change")
     assert borders.send("customer", CUSTOMER[1], NEAR_NORTH[1]) == {"second": 40}
     borders.hosts["south"].sh(f"ip route del 3fff::/20 from {CUSTOMER[1]} table 102")
     wait_for(lambda: not copies(), "no copy")
