@@ -9,6 +9,7 @@ import random
 
 import pytest
 
+from simulated import loss_from
 from test_link_known_issues import Owed
 
 LINK_MBPS, WIRE_BYTES, FULLNESS = 10, 1080, 0.7
@@ -88,3 +89,20 @@ def play(plantain, tmp_path, seed):
 def test_delivery_is_back_within_two_seconds_of_each_fault(plantain, tmp_path):
     for seed in range(1, 1001):
         play(plantain, tmp_path, seed)
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="three rivals still push a little load back and forth")
+def test_prices_come_to_rest_beside_a_free_way_that_no_source_can_use(simulate):
+    """e's way by b leads back to e, since b is a legacy router. The other three are 83% full together."""
+    links = [{"a": a, "b": b, "cost": cost, "cost_ba": back, "capacity_mbps": mbps}
+             for (a, b), cost, back, mbps in [
+                 ("ab", 10, 10, 10), ("de", 10, 10, 10), ("ef", 10, 10, 10), ("fg", 15, 10, 10),
+                 ("gh", 10, 20, 10), ("ha", 10, 10, 10), ("fe", 30, 10, 4), ("gf", 10, 10, 25),
+                 ("eb", 30, 20, 4), ("hd", 10, 10, 10), ("cd", 30, 20, 10)]]
+    scenario = ("upgraded = ['a', 'c', 'e', 'g']\nduration_s = 16\ncapacity.room = false\n[traffic]\n"
+                "flows = 200000\npps = 2691\nsizes = 1400\nzipf = 0\ndemands = [[6, 7, 2.02], [4, 6, 3.05]]\n"
+                "sweep_pps = 0\ntraced = 0")
+    losses = sorted(loss_from(6, simulate(links, scenario, seed)) for seed in range(1, 4))
+    assert losses[1] < 0.01, losses  # It was 3% while their gains kept growing.
+    if losses[-1] > 0.001:
+        raise Owed(f"{losses[-1]:.2%} was lost from 6 s on")

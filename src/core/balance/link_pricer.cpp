@@ -80,11 +80,29 @@ bool LinkPricer::note(const LinkReading& reading, Instant now, absl::FunctionRef
     *this = {};
     return true;
   }
+  if (makes_way(now)) return true;
   std::optional<LinkLoad> load = load_if_too_high();
   if (!load) load = deserted ? deserted : load_if_too_low(now);
   if (load && !deserted && is_lull(*load, now)) return false;
   if (!load) low_since_ = kNever;
   return load && step(*load, reading.queued_bytes / reading.rate, is_contested_ && price_round() > 0, now);
+}
+
+// Links at the highest price share alike, however much more one of them drops. So one that keeps up lowers
+// its price, which also shows whether its rate has grown.
+bool LinkPricer::makes_way(Instant now) {
+  if (price() < kPriceOfLeastFloor + 2 * kLargestFall || is_pressed_ ||
+      now < last_refusal_ + kRefusalMemory / 2 || history_.intervals() < kSamplesToFall)
+    return false;
+  const double load = history_.in_last(kSamplesToFall).share;
+  if (load < kFullLoad) return false;
+  last_change_ = -2 * kLargestFall;
+  steps_ = std::lround((price() + last_change_) * LinkPrice::kStepsPerUnit);
+  fullness_percent_ = percent_of(load);
+  last_error_ = 0;
+  last_step_ = now;
+  history_.clear();
+  return true;
 }
 
 void LinkPricer::note_unrated(const LinkReading& reading, Instant now) {
@@ -219,8 +237,10 @@ bool LinkPricer::step(LinkLoad load, double queued_seconds, bool is_hemmed_in, I
                              : std::log(std::max(load.share, 0.01) / load_aimed_at(price()));
   adapt(error, now);
   // Where every way round is dear too, others' rises hide the answer to this link's. If all took that for a
-  // need of more gain, they would race.
-  if (has_rival && std::min(error, last_error_) < 2 * std::log(kUrgentLoad))
+  // need of more gain, they would race. Load that has come back shows the same, where a way that seems free
+  // is of no use to the sources.
+  const bool has_come_back = rises && was_contested && !stays_pressed_;
+  if ((has_rival || has_come_back) && std::min(error, last_error_) < 2 * std::log(kUrgentLoad))
     gain_ = std::min(gain_, kFirstGain);
   // Nor may their steps, or a thin path's rough count, pass for its own answer. It would then creep while
   // packets queue beside a free way.

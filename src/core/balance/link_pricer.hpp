@@ -36,6 +36,7 @@ class LinkPricer {
   std::optional<LinkLoad> load_if_too_high() const;
   std::optional<LinkLoad> load_if_too_low(Instant now) const;
   bool is_lull(LinkLoad load, Instant now);
+  bool makes_way(Instant now);
   void adapt(double error, Instant now);
   double rise_for(double load, double error) const;
   double fall_for(LinkLoad load, double error) const;
