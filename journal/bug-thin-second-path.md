@@ -12,4 +12,7 @@
 
 **What went wrong first.** Divided among several pairs, the one bucket could round to none. Changing the draws of the test of floors had hidden that; its earlier draws are back.
 
-**What is left.** A link of 1 Mbit/s counts its load roughly, and still overflows now and then. A path with under 1/256 of the traffic's rate loses the excess.
+**What is left.** A link of 1 Mbit/s counts its load roughly, and still overflows now and then.
+
+**Less than a bucket.** A path with under 1/256 of the traffic's rate still lost the excess. The source now compares its samples with the flooded rates, and lets only that part of the bucket's flows through: `Room.ASecondPathGetsLessThanABucket…`.
+Taking the last bucket away was dropped on paper: the idle link's price would end, and the pair's whole quarter would come back. Many pairs that each fit can still overfill one link together.

@@ -24,16 +24,15 @@ constexpr int kMostDoublings = 7;
 bool FlowPlacer::count(Instant now) {
   if (now < counted_at_ + kShortestReadingInterval) return now >= next_move_;
   const std::size_t wanted = ledger_.has_busy_link() || !habits_.empty() ? kSamplesWhileBusy : kSamplesAtRest;
-  FlowSampler::Batch batch = sampler_->take(wanted);
-  samples_ = batch.samples;
-  census_.count(std::move(batch), now - std::exchange(counted_at_, now));
+  samples_ = sampler_->take(wanted);
+  census_.count(samples_, now - std::exchange(counted_at_, now));
   largest_ = census_.largest();
   return true;
 }
 
 void FlowPlacer::forget() {
   habits_.clear();
-  samples_.clear();
+  samples_ = {};
   tokens_.forget();
   next_move_ = kNever;
   query_.reset();
@@ -212,7 +211,15 @@ void FlowPlacer::carry_out(Flow& flow, std::uint8_t way, Instant now) {
 bool FlowPlacer::place(SteeredSets& sets, const PathTable& table, const SteeringContext& context,
                        Instant now) {
   next_move_ = kNever;
-  bool changed = tokens_.count(std::exchange(samples_, {}), sets, table, now);
+  const auto rate_of = [&](EdgeSpan path) {
+    double least = kUnlimited;
+    for (const EdgeIndex edge : path) {
+      if (const double rate = ledger_.told(context.views[kLatest]->shape->near_end(edge)).rate; rate > 0)
+        least = std::min(least, rate);
+    }
+    return least;
+  };
+  bool changed = tokens_.count(std::exchange(samples_, {}), sets, table, rate_of, now);
   if (largest_.empty() && habits_.empty()) return changed;
   std::vector<Flow> flows = large_flows(sets, table, context, now);
   absl::erase_if(habits_, [&](const auto& entry) {

@@ -93,7 +93,7 @@ class FlowPlacer {
   std::minstd_rand random_;
   std::shared_ptr<FlowSampler> sampler_ = std::make_shared<FlowSampler>();
   Instant counted_at_{};
-  std::vector<FlowSample> samples_;  // Of the last count, until flows are placed.
+  FlowSampler::Batch samples_;  // Of the last count, until flows are placed.
   TokenFlows tokens_;
   FlowCensus census_;
   std::vector<SizedFlow> largest_;

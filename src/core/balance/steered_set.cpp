@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "core/balance/price_scale.hpp"
@@ -326,6 +327,13 @@ bool SteeredSet::give_token(std::uint8_t way, std::optional<std::uint64_t> draw)
   return is_new;
 }
 
+bool SteeredSet::sift(std::uint8_t way, double kept) {
+  // Each change moves flows.
+  if (std::abs(kept - held_[way].kept) < kept / 10) return false;
+  held_[way].kept = kept;
+  return is_edited_ = true;
+}
+
 // Of the two disjoint paths that are likeliest both to have flows.
 void SteeredSet::mark_thin_ways(const Division& division) {
   std::array<std::size_t, 2> pair{};
@@ -345,7 +353,9 @@ void SteeredSet::mark_thin_ways(const Division& division) {
     if (most > 0) held_[division.carriers[place]].is_thin = division.own[place] < kThinShare;
   }
   for (Candidate& path : held_) {
-    if (!path.is_thin) path.token.reset();
+    if (path.is_thin) continue;
+    path.token.reset();
+    path.kept = 1;
   }
 }
 
@@ -428,6 +438,10 @@ std::shared_ptr<const PathGroup> SteeredSet::make_group(const Division& division
   for (const std::uint8_t way : division.carriers) {
     const std::optional<std::uint64_t>& token = held_[way].token;
     if (token && !is_pinned(*token)) steering.pins.add(*token, slots[way], false);
+    if (held_[way].kept == 1) continue;
+    const std::uint8_t widest =
+        division.carriers[std::ranges::max_element(division.own) - division.own.begin()];
+    steering.sieve = {slots[way], slots[widest], static_cast<std::uint16_t>(held_[way].kept * UINT16_MAX)};
   }
   return std::make_shared<const PathGroup>(status_, members, std::move(steering));
 }

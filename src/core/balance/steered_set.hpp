@@ -74,6 +74,9 @@ class SteeredSet {
   Indexes thin_ways() const;
   // That flow takes the way for as long as it is thin, unless it is pinned. Returns whether that is new.
   bool give_token(std::uint8_t way, std::optional<std::uint64_t> draw);
+  // Only this part of its buckets' flows takes the way, for as long as it is thin. Returns whether that is
+  // new.
+  bool sift(std::uint8_t way, double kept);
 
  private:
   struct Candidate : HeldPath {
@@ -86,6 +89,7 @@ class SteeredSet {
     std::uint16_t disjoint_from = 0;  // A bit for each candidate.
     bool is_thin = false;
     std::optional<std::uint64_t> token;
+    double kept = 1;
   };
   struct Pin {
     std::uint8_t way;

@@ -14,12 +14,13 @@ constexpr Duration kLongestCount = 30s;
 
 }  // namespace
 
-bool TokenFlows::count(std::span<const FlowSample> samples, SteeredSets& sets, const PathTable& table,
-                       Instant now) {
-  for (const FlowSample& sample : samples) {
+bool TokenFlows::count(const FlowSampler::Batch& batch, SteeredSets& sets, const PathTable& table,
+                       RateOf rate_of, Instant now) {
+  for (const FlowSample& sample : batch.samples) {
     const auto set = sets.find(sample.egress);
     if (sample.trail.view().hops() != 0 || set == sets.end() || set->second.thin_ways().empty()) continue;
     Count& count = counts_.try_emplace(sample.egress, Count{now}).first->second;
+    count.all_bytes += sample.size * batch.packets_each;
     const std::uint64_t draw = own_draw(sample.flow_hash, self_);
     if (count.bytes.size() < kFlowsToChooseFrom || count.bytes.contains(draw))
       count.bytes[draw] += sample.size;
@@ -33,7 +34,13 @@ bool TokenFlows::count(std::span<const FlowSample> samples, SteeredSets& sets, c
     const auto set = sets.find(egress);
     const bool has_enough = count.bytes.size() == kFlowsToChooseFrom;
     const bool is_over = now >= count.began + (has_enough ? kShortestCount : kLongestCount);
-    if (is_over && set != sets.end()) changed |= choose(count, set->second);
+    if (is_over && set != sets.end()) {
+      changed |= choose(count, set->second);
+      // Headers then still overfill the link a little, so its price stays in charge.
+      const double bucket = count.all_bytes / ((now - count.began) / 1.0s) / FlowSteering::kBuckets;
+      for (const std::uint8_t way : set->second.thin_ways())
+        changed |= set->second.sift(way, std::min(rate_of(set->second.edges(way)) / bucket, 1.0));
+    }
     entry = is_over ? counts_.erase(entry) : std::next(entry);
   }
   return changed;

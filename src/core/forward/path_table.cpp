@@ -3,6 +3,17 @@
 #include <algorithm>
 
 namespace plantain {
+namespace {
+
+// Negative for the path that they leave.
+double sifted_to(std::size_t path, const FlowSteering& steering) {
+  const FlowSteering::Sieve& sieve = steering.sieve;
+  const double moved = static_cast<double>(std::ranges::count(steering.own, sieve.path)) /
+                       FlowSteering::kBuckets * (1 - sieve.kept / 65536.0);
+  return path == sieve.path ? -moved : path == sieve.other_path ? moved : 0;
+}
+
+}  // namespace
 
 std::string_view name_of(PairStatus status) {
   constexpr std::array kNames{"found", "no_disjoint_paths", "impossible", "undecided", "legacy_egress"};
@@ -43,7 +54,7 @@ std::vector<PathInfo> PathGroup::paths_without_hops() const {
     };
     paths.push_back({
         .cost = costs_[path],
-        .share = steering_ ? share_in(steering_->own) : share_in(buckets_),
+        .share = steering_ ? share_in(steering_->own) + sifted_to(path, *steering_) : share_in(buckets_),
         .planned_share = steering_ ? steering_->planned_shares[path] : share_in(buckets_),
         .transit_share = moves_transit() ? share_in(steering_->transit) : 0,
         .price = steering_ ? steering_->prices[path] : 0,

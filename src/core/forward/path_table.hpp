@@ -77,7 +77,21 @@ struct FlowSteering {
 
   static std::size_t bucket_of(std::uint64_t flow_hash) { return flow_hash / (UINT64_MAX / kBuckets + 1); }
 
+  // Where one bucket is too much for a path, some of its flows take another.
+  struct Sieve {
+    std::uint8_t path = kMaxPaths;
+    std::uint8_t other_path = 0;
+    std::uint16_t kept = 0;  // Of 65,536.
+  };
+
+  std::size_t own_path_for(std::uint64_t flow_hash) const {
+    const std::uint8_t path = own[bucket_of(flow_hash)];
+    return path == sieve.path && static_cast<std::uint16_t>(flow_hash) >= sieve.kept ? sieve.other_path
+                                                                                     : path;
+  }
+
   Buckets own{};
+  Sieve sieve;
   Buckets transit{};
   bool moves_transit = false;  // If not, such flows stay unstamped.
   FlowPins pins;
@@ -108,7 +122,7 @@ class PathGroup {
   std::size_t path_for(std::uint64_t flow_hash) const {
     const std::size_t bucket = FlowSteering::bucket_of(flow_hash);
     if (!steering_) return buckets_[bucket / (FlowSteering::kBuckets / kFlowBuckets)];
-    return pinned_path_for(flow_hash).value_or(steering_->own[bucket]);
+    return pinned_path_for(flow_hash).value_or(steering_->own_path_for(flow_hash));
   }
   // Whether flows that come unstamped from another router should be stamped. Only load calls for that.
   bool moves_transit() const { return steering_ && steering_->moves_transit; }
