@@ -280,7 +280,20 @@ TEST_F(WatchedLink, ItReturnsAfterItsThirdDip) {
   EXPECT_FALSE(is_out());
 }
 
-// A known issue: it is taken for a link whose probes mislead.
+TEST_F(WatchedLink, ItReturnsAfterEveryDipInWhichProbesHaveFailed) {
+  run(2s, 2, 10);
+  for (int dip = 0; dip < 8; ++dip) {
+    ASSERT_EQ(run(2s, 2, 1), 1);
+    for (int probe = 0; probe < 2; ++probe) {
+      reading.probes_failed += watch.probe().rate > 0 ? 1 : 0;
+      run(1s, 2, 1);
+    }
+    run(2s, 2, 10);
+    ASSERT_FALSE(is_out()) << dip;
+  }
+}
+
+// A known issue: if its dips are too short for two probes, it is taken for a link whose probes mislead.
 TEST_F(WatchedLink, StillStaysOutAfterItsFourthDip) {
   run(2s, 2, 10);
   for (int dip = 0; dip < 4; ++dip) {

@@ -7,6 +7,7 @@ import pytest
 from routers import wait_for
 from simulated import loss_from, traffic, two_large_flows
 from test_link_faults import build, set_capacity
+from test_link_known_issues import Owed
 
 WIRE_BITS = 1080 * 8
 START_S = 9  # the lab's links have their capacities from 8 s
@@ -52,6 +53,33 @@ def test_three_large_flows_find_a_link_each_whatever_their_buckets(play):
         report = play([(20, 1)] * 3, flows=3, mbps=36, seconds=40, seed=1, bystanders=bystanders)
         if (loss := loss_from(START_S + 10, report)) > 0.001:
             pytest.fail(f"{loss:.1%} was lost from 10 to 40 s, at a load of 60%")
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="single moves and exchanges can miss the packing")
+def test_large_flows_that_fill_three_links_to_nine_tenths_find_their_places(simulate):
+    links = [{"a": "a", "b": "z", "capacity_mbps": 10, "delay_ms": 2}] * 3
+    scenario = (f"duration_s = {START_S + 6}\nupgraded = 1.0\ncapacity.load = 2.7\n"
+                + traffic(27 * 10**6 // WIRE_BITS).replace("4096", "9").replace("zipf = 0", "zipf = 0.8")
+                + f"traced = 0\nrests = [{{ from = 0.1, to = {START_S} }}]")
+    for seed in range(1, 101):
+        loss = loss_from(START_S + 2, simulate(links, scenario, seed))
+        assert loss < 0.15
+        if loss > 0.001:
+            raise Owed(f"seed {seed} lost {loss:.1%} from 2 s on")
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="a learnt rate is forgotten after a minute")
+def test_a_large_flow_does_not_try_a_thin_way_of_unknown_rate_again(simulate):
+    links = [{"a": "a", "b": "z", "capacity_mbps": mbps, "cost": cost, "delay_ms": 5}
+             for mbps, cost in [(10, 10), (1, 12)]]
+    scenario = ("duration_s = 150\nupgraded = ['a']\ncapacity = { room = false, known = false }\n"
+                "traffic.transfers = [{ pair = ['a', 'z'] }, { pair = ['a', 'z'] }]")
+    for seed in range(1, 31):
+        transfers = simulate(links, scenario, seed)["transfers"]
+        slow_seconds = sum(mbps < 1 for each in transfers for mbps in each["mbps_by_second"][30:])
+        assert slow_seconds < 30
+        if slow_seconds:
+            raise Owed(f"seed {seed}: {slow_seconds} s at the thin way's rate, where 5 Mbit/s were due")
 
 
 def test_large_flows_stay_apart_once_they_have_a_link_each(simulate):

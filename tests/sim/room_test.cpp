@@ -74,6 +74,18 @@ TEST(Room, AShrunkenLinkIsLeftAgainAfterSurgesOnItsWayRound) {
   }
 }
 
+TEST(Room, AShrunkenLinkIsLeftAgainAfterItsWayRoundHasDippedManyTimes) {
+  for (const bool is_stated : {kUnstated, kStated}) {
+    LoadStory story =
+        triangle({kA, kB, 10, is_stated}, 10, is_stated, {{0s, Offer{0, 5}}, {4s, SetRate{0, 2}}});
+    for (int dip = 0; dip < 5; ++dip) {
+      story.steps.push_back({8s + dip * 5s, SetRate{2, 1}});
+      story.steps.push_back({10500ms + dip * 5s, SetRate{2, 10}});
+    }
+    expect_no_loss(story, 3s);
+  }
+}
+
 TEST(Room, AShrunkenLinkIsLeftOnceOthersMakeRoomOnItsWayRound) {
   expect_no_loss(
       triangle({kA, kB, 20}, 6, kUnstated,
@@ -137,6 +149,12 @@ TEST(Room, AThinSecondPathGetsNoMoreThanItCarries) {
   LoadStory story = legacy(2, {{kA, kB}, {kA, kB, 1, kStated, 1000}}, {{0s, Offer{0, 25}}});
   story.modes = {Mode::kMultipath, Mode::kMultipath};
   expect_no_loss(story, 5s);
+}
+
+TEST(Room, ASecondPathGetsLessThanABucketIfThatIsTooMuch) {
+  LoadStory story = legacy(2, {{kA, kB, 1000}, {kA, kB, 1, kStated, 1000}}, {{0s, Offer{0, 500}}});
+  story.modes = {Mode::kMultipath, Mode::kMultipath};
+  EXPECT_LE(loss_after(story, 4s, 2s), kMostLoss);
 }
 
 // The pair's second path is by c.
@@ -287,10 +305,17 @@ TEST(Room, APairKeepsUsingAShrunkenLinkIfItsOtherPathIsJustTooSmall) {
   LoadStory story =
       triangle({kA, kB, 80, kUnstated, 18}, 7, kUnstated, {{0s, Offer{0, 6.66}}, {3800ms, SetRate{0, 2.77}}});
   story.modes[kA] = story.modes[kB] = Mode::kMultipath;
-  // Probes of the link still cost some of its packets now and then, but not for long.
-  for (story.seed = 1; story.seed <= 6; ++story.seed)
-    EXPECT_TRUE(loss_after(story, 5s, 3s) <= kMostLoss || loss_after(story, 12s, 3s) <= kMostLoss)
-        << story.seed;
+  expect_no_loss(story, 5s);
+}
+
+// Both ways have reached the highest price, and the first one's share is just what it had shrunk to.
+TEST(Room, AMendedLinkAtTheHighestPriceTakesTheLoadOfOneThatDrops) {
+  for (const double shrunk : {3.0, 3.1, 3.2}) {
+    LoadStory story = legacy(2, {{kA, kB, 12}, {kA, kB, 1, kStated, 11}},
+                             {{0s, Offer{0, 4.85}}, {2s, SetRate{0, shrunk}}, {9s, SetRate{0, 12}}});
+    story.modes[kA] = Mode::kMultipath;
+    EXPECT_LT(loss_after(story, 5s, 5s), 0.01) << shrunk;
+  }
 }
 
 TEST(Room, ALinkThatASlowPolicerShrinksIsLeft) {
@@ -301,7 +326,9 @@ TEST(Room, ALinkThatASlowPolicerShrinksIsLeft) {
 }
 
 TEST(Room, ASlightLossSendsNoTrafficToAWayThatIsKnownToBeTooSmall) {
-  expect_no_loss(triangle({kA, kB, 10}, 2, kStated, {{0s, Offer{0, 5}}, {2s, SetLoss{0, 0.01}}}), 0s);
+  LoadStory story = triangle({kA, kB, 10}, 2, kStated, {{0s, Offer{0, 5}}, {2s, SetLoss{0, 0.01}}});
+  for (story.seed = 1; story.seed <= 20; ++story.seed)
+    EXPECT_LE(loss_after(story, 2s, 10s), kMostLoss) << story.seed;
 }
 
 // The way round to the neighbour passes the thin link backwards, and so seems too small.
@@ -361,6 +388,29 @@ TEST(Room, StillForgetsAShrunkenLinkIfBothItsRoutersRestartAtOnce) {
   expect_known_loss(triangle({kA, kB, 100, kUnstated}, 100, kUnstated,
                              {{0s, Offer{0, 4}}, {2s, SetRate{0, 3}}, {6s, Restart{kA}}, {6s, Restart{kB}}}),
                     3s, 3s, 0.4);
+}
+
+// The traffic would never cross the full link from c back to a, but is too small a part to be seen there.
+TEST(Room, StillKeepsAShrunkenLinkForAFarLargerOverloadThatItsTrafficWouldMiss) {
+  LoadStory story = triangle({kA, kB, 100, kStated, 30}, 20, kStated,
+                             {{0s, Offer{0, 3}}, {0s, Offer{1, 30}}, {2s, SetRate{2, 2}}});
+  story.links[1].mbps = 10;
+  story.demands[1] = {kC, {kA}};
+  expect_known_loss(story, 3s, 2s, 0.5);
+}
+
+// One run in six fails.
+TEST(Room, StillSpreadsLateOverSevenWaysOfUnknownRate) {
+  LoadStory story = legacy(10, {}, {{0s, Offer{0, 25.9}}});
+  std::ranges::fill(story.modes, Mode::kMultipath);
+  for (std::uint32_t way = 0; way < 8; ++way) {
+    story.links.push_back({kA, way + 2, 1000, kUnstated, 10, 5ms});
+    story.links.push_back({way + 2, kB, 5, kUnstated, 10 + 3 * way, 5ms});
+  }
+  double lost = 0;
+  for (story.seed = 1; story.seed <= 100 && lost <= kMostLoss; ++story.seed) lost = loss_after(story, 2s, 3s);
+  EXPECT_LT(lost, 0.1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
 }
 
 TEST(Room, StillSettlesLateAmongSeveralShrunkenLinks) {

@@ -140,7 +140,8 @@ void ShrinkWatch::consider_leaving(const DeliveryLog& log, Ways ways, Instant no
     // TCP offers only what it gets.
     traffic_ = fails_a_class_ ? carriage.lost : std::max(carriage.offered(), log.usual_rate(kReadingsToShow));
     left_ = borne_out_ = last_way_round_ = now;
-    has_passed_ = has_room_beyond_class_ = was_relieved_ = false;
+    has_passed_ = has_room_beyond_class_ = was_relieved_ = has_passed_too_soon_ = false;
+    failed_before_leaving_ = probes_failed_;
     readings_in_use_ = 0;
     if (way == WayRound::kCleared || now > returned_ + kRelapseWithin) departures_ = DecayingPenalty(kMemory);
     if (now > returned_ + kRelapseWithin) next_sharing_ = {};
@@ -208,6 +209,10 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   ProbeOrder wanted = fails_a_class_ ? probe_for(kProbedMargin * traffic_, 0, kUnpaced, 0)
                                      : probe_for(kProbedMargin * traffic_ - load, load, most_probed,
                                                  before_leaving_.delivered);
+  // A bucket has filled again by the second probe, so a link that fails two is one whose probes can tell.
+  const bool is_held = now < left_ + departures_.hold(kSettling / 2, kMemory, now) &&
+                       probes_failed_ < failed_before_leaving_ + 2;
+  if (is_held) has_passed_too_soon_ |= std::exchange(has_passed_, false);
   has_come_back_ |= has_passed_;
   // TCP on explicit paths overruns a mended link too, and leaves no room for a probe. It must then deliver
   // clearly more than would get it left again.
@@ -215,7 +220,7 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
       is_overrun ? std::min(load, present.delivered) >= (kShrunkShare + kProbedShare) / 2 * most
                  : load >= std::min(kShrunkShare * expected_rate(), kProbedMargin * traffic_);
   if (has_passed_ || (carries_enough && !fails_a_class_)) return come_back(now);
-  if (is_overrun || now < left_ + departures_.hold(kSettling / 2, kMemory, now)) wanted.rate = 0;
+  if (is_overrun || (is_held && has_passed_too_soon_)) wanted.rate = 0;
   wanted.is_for_limited_class = fails_a_class_;
   wanted.is_comparison = may_be_sound && now >= left_ + kRelapseWithin / 2;
   // A policer's bucket can pass a short train, and it is mostly policers that limit a class.

@@ -68,6 +68,8 @@ class ShrinkWatch {
   Instant left_ = kNever;
   Instant borne_out_{};  // When traffic or a probe last showed that it falls short.
   std::uint64_t probes_failed_ = 0;
+  std::uint64_t failed_before_leaving_ = 0;
+  bool has_passed_too_soon_ = false;
   Instant last_way_round_{};
   ProbeOrder probe_;
   bool has_passed_ = false;

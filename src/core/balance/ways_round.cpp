@@ -206,6 +206,8 @@ bool WaysRound::is_too_small(Address other, const Carriage& carriage, const Abse
 WayRound WaysRound::round(Address link, const Carriage& carriage, Remedy remedy, const Graph& graph,
                           Absence& absence, Instant now) const {
   const WayRound way = compare(link, carriage, remedy, graph, absence, now);
+  if (way == WayRound::kWorse && absence.culprit)
+    absence.shown_too_small = overruns_.contains(*absence.culprit) ? absence.culprit : std::nullopt;
   if (way != WayRound::kOpen) return way;
   // Detours take a link that is only dearer, though late, unless a legacy router has to lead them into it.
   const bool may_be_shared =
@@ -220,7 +222,7 @@ WayRound WaysRound::round(Address link, const Carriage& carriage, Remedy remedy,
         (may_be_shared || would_draw_steered_traffic(graph, link, absence.cost, before)))
       return WayRound::kShort;
   }
-  return way;
+  return absence.shown_too_small && !overruns_.contains(*absence.shown_too_small) ? WayRound::kCleared : way;
 }
 
 WayRound WaysRound::compare(Address link, const Carriage& carriage, Remedy remedy, const Graph& graph,

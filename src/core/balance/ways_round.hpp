@@ -39,6 +39,8 @@ struct Absence {
   Heading heading{};
   double wanted = 0;                      // and the room that it lacks.
   std::vector<Address> further_culprits;  // Those of the ways that would follow if it were left too.
+  // The last culprit that flooded figures. It withdraws those when it passes a probe.
+  std::optional<Address> shown_too_small;
   Instant next_trial{};
   // Links with no room that the traffic is guessed to miss, and what overran each without it, or 0.
   absl::btree_map<Address, double> missed;

@@ -101,7 +101,8 @@ void LinkAdvisor::review(Port& port, Address link, const Graph& graph, Instant n
   };
   port.shrink.note(port.log, ways, now);
   absence.since = port.shrink.remedy() == Remedy::kNone ? kNever : std::min(absence.since, now);
-  if (!port.shrink.falls_short(now) || (absence.since != kNever && absence.culprit)) absence.culprit.reset();
+  if (!port.shrink.falls_short(now) || absence.since != kNever)
+    absence.culprit = absence.shown_too_small = std::nullopt;
 }
 
 void LinkAdvisor::judge_need(Port& port, Address link, const Adjacency& adjacency, const Graph& graph,

@@ -319,9 +319,12 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
     const RateProbe::Outcome probed = queue.traffic_class == class_of_probes()
                                           ? probe_.note_answer(*report.answer, now)
                                           : RateProbe::Outcome::kOpen;
-    if (probed == RateProbe::Outcome::kFailed) figures_.events[LinkEvent::kProbesFailed].add();
-    if (probed == RateProbe::Outcome::kPassed && !ordered_probe_.is_for_limited_class &&
-        probed_class_.which == TrafficClass::kLowerEffort) {
+    const bool is_squeezed =
+        !ordered_probe_.is_for_limited_class && probed_class_.which == TrafficClass::kLowerEffort;
+    // One of several workers can only guess at that class's rate, and a guess must keep no link out for good.
+    if (probed == RateProbe::Outcome::kFailed && (!is_squeezed || context_.settings.workers == 1))
+      figures_.events[LinkEvent::kProbesFailed].add();
+    if (probed == RateProbe::Outcome::kPassed && is_squeezed) {
       squeezed_.forget();
       order_probe(ordered_probe_);
     } else if (probed == RateProbe::Outcome::kPassed) {
@@ -662,6 +665,7 @@ Instant DataLink::probe() {
     const ByteView datagram = seal_report(lane, report, true);
     context_.shell.send(*session_, datagram, datagram.size(), outer_tos(class_of_probes()));
     probe_.note_sent(poll, datagram.size() + overhead(), now);
+    monitor_.rate->note_pause();  // What data gets beside a train is not the link's rate.
   }
   return std::max(probe_.due(), now + 1ms);
 }
