@@ -13,4 +13,4 @@ A link whose pace squeezed the class is probed in that class first.
 
 **Cost.** All classes move for the sake of one, to a way that does no worse.
 
-**What is left.** Traffic that heeds no loss, and exceeds the limit by under a tenth, loses the excess.
+**What is left.** Traffic that heeds no loss, and exceeds the limit by under a tenth, loses the excess. With several workers the first probe asks only for the first worker's part, so a limit that was never found can still pass it.

@@ -7,7 +7,7 @@
 **Fix** (rule B6). Workers count probes that fail, and each renews the verdict. It expires only after 10 minutes with none.
 A slower probe as a control was dropped on paper: any pass voids the link's learnt rate, and so its price.
 
-**What went wrong first.** An independent model-run review found two probes that a sound link may never pass: one for a flood that was shed, and one worker's guess at a class's rate. The first is lowered after 10 s, and the second renews nothing.
+**What went wrong first.** An independent model-run review found two probes that a sound link may never pass: one for a flood that was shed, and one worker's guess at a class's rate. The first is lowered after 10 s, and the second asks only for what that worker was offered.
 
 **Tests.** `Room.TrafficDoesNotTryALinkThatKeepsFailingItsProbes` and `WatchedLink.OneThatKeepsFailingItsProbes…`.
 

@@ -321,9 +321,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
                                           : RateProbe::Outcome::kOpen;
     const bool is_squeezed =
         !ordered_probe_.is_for_limited_class && probed_class_.which == TrafficClass::kLowerEffort;
-    // One of several workers can only guess at that class's rate, and a guess must keep no link out for good.
-    if (probed == RateProbe::Outcome::kFailed && (!is_squeezed || context_.settings.workers == 1))
-      figures_.events[LinkEvent::kProbesFailed].add();
+    if (probed == RateProbe::Outcome::kFailed) figures_.events[LinkEvent::kProbesFailed].add();
     if (probed == RateProbe::Outcome::kPassed && is_squeezed) {
       squeezed_.forget();
       order_probe(ordered_probe_);
@@ -640,7 +638,7 @@ void DataLink::order_probe(ProbeOrder order) {
   if (order.rate > 0) order.rate += probed_class_.pace;
   if (!order.is_for_limited_class && squeezed_.rate() > 0) {
     probed_class_.which = TrafficClass::kLowerEffort;
-    order.rate = std::min(order.rate, squeezed_.rate() * context_.settings.workers);
+    order.rate = std::min(order.rate, squeezed_.rate());
     order.known_rate = 0;
   }
   probe_.order(order);
