@@ -156,6 +156,24 @@ def test_a_border_whose_whole_service_stands_still_draws_no_traffic(borders):
     wait_until_all_is_well(borders)
 
 
+@known_issue("the backstop ends the sessions, and FRR takes seconds to open them again")
+@pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
+def test_a_frozen_service_keeps_its_ibgp_sessions_for_its_return(borders):
+    def has_sessions():
+        return "BGP state = Established" in borders.speakers["north"].vtysh(
+            "-c", "show bgp neighbors 10.255.0.3")
+
+    wait_for(has_sessions, "the session")
+    wait_until_all_is_well(borders)
+    processes = signal_service(borders.routers["north"], signal.SIGSTOP)
+    try:
+        wait_until_north_draws_no_traffic(borders, timeout=10)
+        expect_owed(has_sessions(), True, False)
+    finally:
+        for process in processes:
+            os.kill(process, signal.SIGCONT)
+
+
 @pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
 def test_a_border_whose_whole_unit_is_killed_draws_no_traffic(borders):
     wait_until_all_is_well(borders)
