@@ -26,7 +26,7 @@ Code mix_words(std::int32_t place, std::int32_t count) {
   return code;
 }
 
-// Fragments have none, and TCP alone never mixes them with whole packets.
+// Fragments have none, and TCP alone sizes its packets so as to need none cut.
 Code mix_ports() { return if_equal(kProtocol, IPPROTO_TCP, mix_words(0, 1)); }
 
 Code read_protocol(std::int32_t place) {

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from known_issues import expect_owed, known_issue
 from routers import wait_for
 
 
@@ -55,6 +56,16 @@ def test_a_drain_comes_back_from_a_disk_that_was_slow_at_the_start(network):
     a.wait_for_log("the disk does not answer")
     (a.state / "sequence").open("w").close()
     wait_for(lambda: a.ask("status")["drained"], "the drain")
+
+
+@known_issue("to wait for the disk, or to start drained, would take a router with a hung disk out of service")
+def test_a_drained_router_starts_drained_though_its_disk_is_slow(network):
+    a = network.add("a")
+    a.state.mkdir()
+    (a.state / "drained").touch()
+    os.mkfifo(a.state / "sequence")
+    a.start()
+    expect_owed(a.ask("status")["drained"], True, known=False)
 
 
 def test_commands_that_waited_for_a_paused_router_apply_in_their_order(network):

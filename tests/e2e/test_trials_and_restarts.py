@@ -243,6 +243,22 @@ def test_a_slip_during_a_trial_does_not_hide_the_state_folder(network, slip):
     assert a.json("show", "config")["name"] == "a"
 
 
+@known_issue("without systemd, only the file says where the state folder is")
+def test_a_file_that_is_emptied_during_a_trial_does_not_keep_a_router_from_starting(network):
+    a = network.add("a", state_dir=str(network.folder / "elsewhere"))
+    a.start()
+    a.config["name"] = "tried"
+    try_for(600, a)
+    a.kill()
+    a.file.write_text("")
+    a.write = lambda: None
+    a.launch()
+    wait_for(lambda: a.process.poll() is not None or a.log().count("started") == 2, "a start or an exit")
+    code = a.process.poll()
+    a.kill()
+    expect_owed(code, None, known=2)
+
+
 def test_a_backup_of_hard_links_does_not_override_confirmed_files(a):
     try_for(600, a)
     backup = shutil.copytree(a.state, a.network.folder / "backup", copy_function=os.link)

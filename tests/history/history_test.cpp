@@ -1,6 +1,7 @@
 #include "daemon/history/history.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/wire/down_links.hpp"
 #include "core/wire/load_report.hpp"
@@ -69,6 +70,31 @@ struct Past : testing::Test {
   Names names{[](RouterId id) { return id == kHull.router ? "hull" : (id == kYork.router ? "york" : ""); },
               [](Address end) { return end == kYork ? "Fibre" : ""; }};
 };
+
+TEST_F(Past, StillMissesARouterThatIsCutOffOnlyBetweenTwoComparisons) {
+  const auto lines_after_a_cut_of = [&](Duration time) {
+    reach({2, 3});
+    history.advance(now += 1s);
+    for (const bool is_cut : {true, false}) {
+      is_cut ? reach({2}) : reach({2, 3});
+      history.advance(now += time);
+    }
+    return lines();
+  };
+  EXPECT_EQ(lines_after_a_cut_of(300ms).size(), 2U);
+  const std::vector<std::string> of_short_cut = lines_after_a_cut_of(50ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(of_short_cut.size(), 2U), "of_short_cut");
+}
+
+TEST_F(Past, TheLastEventIsAmongThoseTakenThoughNewsOfPrefixesIsAddedAfterIt) {
+  hear({kHull.router, 3}, {.prefixes = {numbered(1)}});
+  now += 10ms;
+  list(kHull, LinkCondition::kSuspect);
+  history.advance(now += 10s);
+  EXPECT_TRUE(std::ranges::any_of(history.since({}, 1), [](const NetworkEvent& event) {
+    return std::holds_alternative<LinkNews>(event.news);
+  }));
+}
 
 TEST_F(Past, BothEndsOfALinkTellOfItsChangesOnce) {
   for (const auto condition :

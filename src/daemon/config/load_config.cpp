@@ -2,7 +2,6 @@
 #include <sodium.h>
 
 #include <algorithm>
-#include <fstream>
 #include <map>
 #include <set>
 #include <sstream>
@@ -325,9 +324,13 @@ RouterConfig places_in(const fs::path& file) {
   const std::map<std::string, fs::path*> keys{{"key_file", &places.key_file},
                                               {"state_dir", &places.state_dir},
                                               {"control_socket", &places.control_socket}};
-  std::ifstream lines(file);
+  std::istringstream lines;
+  try {
+    lines.str(read_text_file(file, kMaxTomlBytes));
+  } catch (const InputError&) {
+    return places;
+  }
   for (std::string line; std::getline(lines >> std::ws, line);) {
-    if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
     const auto key = keys.find(line.substr(0, line.find_first_of(" \t=")));
     if (key == keys.end()) continue;
     try {
