@@ -58,32 +58,6 @@ TEST(Keys, AreWipedWhenTheyGo) {
   EXPECT_EQ(+*place, 0);
 }
 
-TEST(Keys, AStrangerCannotJoinPortsThatHaveMetTheirNeighbors) {
-  FakeNetwork net(4, {{0, 2}, {1, 3}});
-  for (std::size_t router = 0; router < 4; ++router) net.start(router);
-  net.run(2s);
-  ASSERT_EQ(net[0].status(1), LinkStatus::kUp);
-  net.lose = [&](const Flight& flight) {
-    if (flight.from >= 2) return true;
-    Flight relayed = flight;
-    relayed.to = 1 - flight.from;
-    relayed.from = relayed.to + 2;
-    net[relayed.to].inbox.push_back(relayed);
-    return true;
-  };
-  net.run(5s);
-  for (const std::size_t router : {0, 1}) {
-    EXPECT_EQ(net[router].status(1), LinkStatus::kDown);
-    EXPECT_TRUE(net[router].seen<PortRewired>().empty());
-    EXPECT_FALSE(net[router].seen<WrongNeighbor>().empty());
-  }
-  // Unless the operator means it.
-  net[0].settings.ports[0].neighbor_id = net[1].settings.id;
-  net.apply_settings(0);
-  net.run(2s);
-  EXPECT_EQ(net[0].status(1), LinkStatus::kUp);
-}
-
 // Each port has the address of a router that is absent, and whoever holds both passes their datagrams on.
 TEST(Keys, StillLetAStrangerJoinPortsThatNameNoNeighbor) {
   for (const bool names_neighbor : {true, false}) {

@@ -1,7 +1,5 @@
 #include "core/linkstate/handshake.hpp"
 
-#include <utility>
-
 namespace plantain {
 namespace {
 
@@ -24,17 +22,6 @@ void Handshake::draw_nonce() {
   unused_pair_.reset();
 }
 
-bool Handshake::expects_other_than(RouterId router) const {
-  return port_.neighbor_id == RouterId::kNone && !met_.empty() && !met_.contains(router) &&
-         met_at_ == std::pair(port_.neighbor_address, port_.neighbor_port);
-}
-
-void Handshake::note_met(RouterId router) {
-  const std::pair far_end(port_.neighbor_address, port_.neighbor_port);
-  if (std::exchange(met_at_, far_end) != far_end) met_.clear();
-  met_.insert(router);
-}
-
 Hello Handshake::make(HelloStage stage, const Hello& echoed, Instant now) const {
   return {.stage = stage,
           .sender = {router_.id, port_.number, unused_nonce_, kCapabilities, port_.encrypt, port_.roams},
@@ -47,7 +34,6 @@ Hello Handshake::make(HelloStage stage, const Hello& echoed, Instant now) const 
 
 Hello Handshake::reply_to(const Hello& hello, HelloStage stage, Instant now) {
   Hello reply = make(stage, hello, now);
-  reply.expects_another = expects_other_than(hello.sender.router);
   if (stage == HelloStage::kAnswer ? port_.encrypt || hello.sender.demands_encryption
                                    : hello.public_key.has_value())
     reply.public_key = (unused_pair_ ? *unused_pair_ : unused_pair_.emplace(shell_)).public_key();
@@ -60,10 +46,7 @@ Handshake::Outcome Handshake::receive(const Hello& hello, const SessionEnd* pres
   if (hello.sender.nonce == unused_nonce_) return {Rejection::kReplay};  // Our own, reflected.
   if (present != nullptr && hello.sender.nonce == present->nonce) return {Rejection::kReplay};
   // Not even answered, or a far end that names nobody would open a session alone. A twin is, for rule S6.
-  // A router that replaces another has started or been edited since. So if both ends expect others, someone
-  // has taken those others' addresses.
-  const bool is_relayed = hello.expects_another && expects_other_than(hello.sender.router);
-  if ((!port_.admits(hello.sender.router) || is_relayed) && hello.sender.router != router_.id) {
+  if (!port_.admits(hello.sender.router) && hello.sender.router != router_.id) {
     shell_.report(WrongNeighbor{port_.number, port_.neighbor_id, hello.sender.router});
     return {Rejection::kWrongNeighbor};
   }
@@ -83,7 +66,6 @@ Handshake::Outcome Handshake::receive(const Hello& hello, const SessionEnd* pres
   if (unused_pair_ && hello.public_key)
     outcome.early_keys = unused_pair_->agree(*hello.public_key, router_.id < hello.sender.router);
   draw_nonce();
-  note_met(hello.sender.router);
   return outcome;
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 
 #include "core/linkstate/early_keys.hpp"
 #include "core/linkstate/settings.hpp"
@@ -39,16 +38,12 @@ class Handshake {
   Hello make(HelloStage stage, const Hello& echoed, Instant now) const;
   Hello reply_to(const Hello& hello, HelloStage stage, Instant now);
   void draw_nonce();
-  bool expects_other_than(RouterId router) const;
-  void note_met(RouterId router);
 
   const RouterSettings& router_;
   const PortSettings& port_;
   LinkStateShell& shell_;
   std::uint64_t unused_nonce_ = 0;
   std::optional<HelloKeyPair> unused_pair_;  // Drawn only if a session may need it.
-  std::set<RouterId> met_;
-  std::pair<Endpoint, PortNumber> met_at_;
 };
 
 }  // namespace plantain

@@ -52,7 +52,6 @@ struct Hello {
   // The sender's, or 0. By it, routers that lack the link's key know a hello of their own network.
   std::uint64_t database_digest = 0;
   std::optional<PublicKey> public_key;  // For early keys (rule S9).
-  bool expects_another = false;  // The sender's port has met only other routers at this address (rule S1).
 };
 
 inline constexpr std::uint16_t kMinMtu = 1280;

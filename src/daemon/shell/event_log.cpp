@@ -211,11 +211,6 @@ void EventLog::note(const KeysUnanswered& keys, Instant now) {
 
 void EventLog::note(const WrongNeighbor& wrong, Instant now) {
   log_within(rejections_[raw(Rejection::kWrongNeighbor)], now, spdlog::level::warn, [&] {
-    if (wrong.named == RouterId::kNone)
-      return fmt::format(
-          "port {} refused router {}, since each has met another at this address; if the wiring has changed, "
-          "set `neighbor_id`{}",
-          raw(wrong.port), raw(wrong.heard), label_of(wrong.port, wrong.heard));
     return fmt::format(
         "port {} refused router {}, since its `neighbor_id` is {}; check that and the wiring{}",
         raw(wrong.port), raw(wrong.heard), raw(wrong.named), label_of(wrong.port, wrong.heard));
