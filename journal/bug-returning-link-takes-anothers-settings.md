@@ -11,3 +11,5 @@
 | A capacity that moved from the inventory to the map was ignored. | The record took the file's old value for the map's. | It records what the map itself says. |
 
 **Tests.** `Generate.OneOfTwoParallelLinksReturnsWithItsOwnSettings`, `ALinkThatHadItsOwnKeyReturnsWithANewOne` and `AReplacementOfKeysThatWasCutShortCanBeRepeated`, and two in `test_generate.py`.
+
+An independent model-run reading of the fix found four faults in it. Removed ports were not consulted when the twin left in the same run, nor by costs when as many links returned as had left. A new link on a new wire was refused. And a link whose keys are kept outside the folder made every run fail; it now keeps its ids, with a warning.

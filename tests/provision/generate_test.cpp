@@ -513,6 +513,39 @@ TEST_F(Generate, OneOfTwoParallelLinksReturnsWithItsOwnSettings) {
   EXPECT_TRUE(config("a").router.ports.back().encrypt);
 }
 
+TEST_F(Generate, AnEncryptedLinkReturnsSoInTheRunInWhichItsTwinLeaves) {
+  const std::string own = R"({ name = ["a", "b"], interfaces = ["a0", "b0"] })";
+  generate({{"a", "b"}, {"a", "b"}},
+           "link = [" + own + R"(, { name = ["a", "b", 1], interfaces = ["a1", "b1"], encrypt = true }])");
+  generate({{"a", "b"}}, "link = [" + own + "]");
+  generate({{"a", "b"}}, R"(link = [{ name = ["a", "b"], interfaces = ["a1", "b1"] }])");
+  EXPECT_TRUE(config("a").router.ports.at(0).encrypt);
+}
+
+TEST_F(Generate, ANewLinkOnANewWireIsNotTakenForOneThatReturns) {
+  generate({{"a", "b"}, {"a", "b"}, {"b", "c"}, {"a", "c"}}, R"(link = [
+    { name = ["a", "b"], interfaces = ["a0", "b0"] },
+    { name = ["a", "b", 1], interfaces = ["a1", "b1"], encrypt = true }])");
+  generate({{"b", "c"}, {"a", "c"}});
+  generate({{"a", "b"}, {"b", "c"}, {"a", "c"}},
+           R"(link = [{ name = ["a", "b"], interfaces = ["a2", "b2"] }])");
+  EXPECT_EQ(config("a").interfaces.at(PortNumber{1}), "a2");
+}
+
+TEST_F(Generate, ALinkWhoseKeysAreKeptElsewhereReturnsWithTheirIds) {
+  const Pairs all{{"a", "b"}, {"b", "c"}, {"a", "c"}};
+  generate(all);
+  fs::remove(folder / "network.keys");
+  for (const char* name : {"a.toml", "b.toml"}) {
+    std::string text = read_text_file(folder / name, kMebibyte);
+    write_text_file(folder / name, text.insert(text.find("\nnumber = 1\n"), "\nkey_ids = [3]"));
+  }
+  generate({{"b", "c"}, {"a", "c"}});
+  generate(all);
+  EXPECT_THAT(read_text_file(folder / "a.toml", kMebibyte), HasSubstr("key_ids = [3]"));
+  EXPECT_THAT(warnings, testing::Contains(HasSubstr("new secret")));
+}
+
 TEST_F(Generate, ALinkThatHadItsOwnKeyReturnsWithANewOne) {
   const Pairs all{{"a", "b"}, {"b", "c"}, {"a", "c"}};
   generate(all, R"(link = [{ name = ["a", "b"], key_ids = [3] }])");

@@ -76,6 +76,14 @@ class KeyedLink {
     }
     return {};
   }
+  // An operator who keeps a router's key file elsewhere also keeps its links' keys.
+  bool has_keys_elsewhere() const {
+    return std::ranges::any_of(
+        ends_, [](const End& end) { return !end.holder.has_file && end.holder.shared.empty(); });
+  }
+  void name(const std::vector<KeyId>& ids) {
+    for (const End& end : ends_) end.port.key_ids = ids;
+  }
   bool are_free(const std::vector<KeyId>& ids) const {
     return std::ranges::none_of(ends_, [&](const End& end) {
       return std::ranges::any_of(ids, [&](KeyId id) { return names_key(end.holder.config->router, id); });
@@ -430,6 +438,10 @@ std::vector<std::string> OwnKeys::provide(const Topology& topology, const Number
         if (!link.give(given->second.key_ids.value()))
           warnings.push_back(
               link.sentence("keeps none of its keys, so it is down until both ends are reloaded"));
+      } else if (!former.empty() && link.has_keys_elsewhere()) {
+        link.name(former);
+        warnings.push_back(
+            link.sentence("returns with its `key_ids`; give both key files a new secret for them"));
       } else if (returns_as_given) {
         link.give(former);
       } else if (is_given && !link.is_new()) {

@@ -30,9 +30,7 @@ class Bundle {
       return ends_in_files(each) == 0 && removed.ends_in_files(each) > 0;
     });
     removed.links_ = links_;
-    if (links_.size() > static_cast<std::size_t>(std::ranges::count_if(
-                            spare_, [&](const Link& each) { return ends_in_files(each) > 0; })))
-      removed.pair_where_one_fits_best();
+    removed.pair_where_one_fits_best();
     for (const auto& [link, ports] : removed.recognised_) pair(link, ports);
     // A run that was cut short leaves a link in one file only, and a retired router's file does too.
     std::vector<Link> halves;
@@ -44,9 +42,7 @@ class Bundle {
     spare_.insert(spare_.end(), halves.begin(), halves.end());
     while (!links_.empty() && !spare_.empty()) pair(links_.front(), spare_.front());
     removed.links_ = links_;
-    if (removed.links_.size() < removed.spare_.size()) removed.pair_by_costs();
-    if (!removed.links_.empty() && removed.links_.size() < removed.spare_.size())
-      removed.require_same_secrecy();
+    removed.pair_returning();
     recognised_.merge(removed.recognised_);
     return recognised_;
   }
@@ -150,14 +146,35 @@ class Bundle {
     });
   }
 
+  bool is_on_another_wire(LinkIndex link, const Link& ports) const {
+    return likeness(link, ports) == 0 && std::ranges::any_of(std::array{0U, 1U}, [&](unsigned side) {
+             const auto given = inventory_.link_ends.find({link, routers_[side]});
+             const PortSettings* port = find_port(files_, end_of(ports, side));
+             return given != inventory_.link_ends.end() && port != nullptr &&
+                    ((given->second.address && port->outlet.address) ||
+                     (given->second.interface && !interface_at(end_of(ports, side)).empty()));
+           });
+  }
+
+  // With removed ports, which no link has been found to have by its wire.
+  void pair_returning() {
+    std::erase_if(links_, [&](LinkIndex link) {
+      return std::ranges::all_of(spare_, [&](const Link& each) { return is_on_another_wire(link, each); });
+    });
+    pair_by_costs();
+    if (!links_.empty() && links_.size() != spare_.size()) require_same_secrecy();
+    while (!links_.empty() && !spare_.empty()) pair(links_.front(), spare_.front());
+  }
+
+  // A link that gets none of these ports is not encrypted.
   void require_same_secrecy() const {
-    if (std::ranges::all_of(
-            spare_, [&](const Link& each) { return is_encrypted(each) == is_encrypted(spare_.front()); }))
-      return;
+    const std::size_t encrypted =
+        std::ranges::count_if(spare_, [&](const Link& each) { return is_encrypted(each); });
+    if (encrypted == 0 || (encrypted == spare_.size() && links_.size() <= encrypted)) return;
     throw InputError(fmt::format(
         "nothing tells which of the links between {} and {} has returned, and only some were encrypted; give "
         "it its "
-        "`addresses` or `interfaces` in the inventory, or take the others' ports out of both .removed-ports "
+        "`addresses` or `interfaces` in the inventory, or take ports out of both .removed-ports "
         "files",
         in_quotes(topology_.routers()[routers_[0]].name), in_quotes(topology_.routers()[routers_[1]].name)));
   }
