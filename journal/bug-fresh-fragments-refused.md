@@ -8,6 +8,6 @@
 - **Last pieces first.** However a datagram is cut, its last piece ends at the same place with the same bytes. So that piece is now known by those, and vouches like the first: `test_a_fresh_fragment_arrives_though_it_comes_before_its_first`.
   It takes a third entry for each IPv4 packet that a border delivers and that may be cut.
 - **Middle pieces first.** A border also remembers the eight bytes at every 512th place of such a datagram. Each piece that a link of 576 bytes or more has cut holds one, and is judged by it: `AMiddleFragmentIsKnownByItsBytesHoweverItIsCut`.
-  That takes two more entries for a packet of 1,500 bytes. A smaller piece is still known by its number alone.
+  That takes two more entries for a packet of 1,500 bytes. A smaller piece is still known by its number alone, and a fresh one with the same eight bytes, such as zeros, is still refused: `StillRefuseAFreshMiddleFragmentThatSharesItsNumberAndSomeBytes`.
 - **Test.** `FreshFragmentsEnterOnceThoughAnotherSenderBehindTheirNatHasUsedTheirNumber`.
 - **Cost.** One more entry for each fragmented IPv4 datagram that enters at a border; not measured.

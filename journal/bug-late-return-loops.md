@@ -19,6 +19,7 @@
 A packet whose whole way back took over a second looked new, though its customer had kept it for less.
 
 - **Fix.** A router flags a packet that has waited 50 ms in its input, that it holds, or that joins a standing queue. An egress keeps deliveries for 2 s, and consults the second one only for a flagged or repaired packet. So honest repeats pass after a second as before, unless they have waited too.
+- **A fault of the fix,** found by an independent model-run test: an idle ingress took its own sleep for the packet's wait in the device, and half of some honest repeats were refused. A bound of under 150 ms there now counts as none.
 - **Not chosen.** Adding all waits to the record's `waited` would be exact. But routers drop a packet once that reaches a second, so two stalls would lose what they now deliver.
 - **Tests.** `test_a_packet_that_a_customer_kept_for_half_a_second_is_known_after_a_stall`, an expected failure before, and `OnlyAPacketThatHasWaitedIsKnownForTwoSeconds`.
 - **Cost.** The memory of deliveries is twice as large.

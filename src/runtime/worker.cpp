@@ -246,9 +246,11 @@ bool Worker::read_access(Access::Way way, Instant now) {
   StandingWait& standing = standing_[source];
   forwarder_.set_standing_wait(standing.excess());
   const std::uint64_t shed = forwarder_.packets_shed();
-  const Access::Read read = access_.read(way, batch_, now, [this](MutableByteView packets) {
+  const Access::Read read = access_.read(way, batch_, now, [&](MutableByteView packets) {
     round_bytes_ += packets.size();
-    forwarder_.inject(packets, access_.waited());
+    // The device's figure is only a bound, which includes this worker's sleep.
+    const bool may_be_fresh = way == Access::Way::kTun && access_.waited() <= kLongestSleep;
+    forwarder_.inject(packets, may_be_fresh ? 0ns : access_.waited());
   });
   round_bytes_ += read.messages * kMessageOverhead;
   read_until_[source] = read.has_more ? now - read.waited : now;

@@ -151,6 +151,9 @@ def test_events_are_chosen_by_time_router_and_number(network):
     assert costs("--since", "1h") == costs("--since", "3600") == [20, 30, 40]
     assert costs("--until", between.isoformat()) == [20]
     assert costs("--until", f"{between + timedelta(minutes=10):%H:%M}") == [20, 30, 40]
+    soon, later = (f"{between + timedelta(minutes=minutes):%H:%M}" for minutes in (10, 20))
+    assert costs("--since", "1h", "--until", soon) == [20, 30, 40]
+    assert costs("--since", soon, "--until", later) == []
     assert costs("--router", "c") == [30]
     assert costs("--last", 1) == [40]
     assert a.run("show", "events", "--since", "0s").stdout == "no events\n"

@@ -111,7 +111,7 @@ def is_delivered_again_after_a_restart(network, source):
     network.start()
     receiver, upstream = Customer(b), Customer(border)
     sender = Customer(a) if source.startswith("10.1.") else upstream
-    for attempt in range(5):  # A busy host may not restart it in time.
+    for attempt in range(10):  # A busy host may not restart it in time.
         payload = b"once %d" % attempt
         wait_for(lambda: sender.send(receiver.address, b"ready " + payload, source) or
                  b"ready " + payload in receiver.received, "a way")
@@ -125,8 +125,9 @@ def is_delivered_again_after_a_restart(network, source):
             time.sleep(0.01)
         if receiver.received.count(payload) > 1:
             return True
-        if b.counter("drops", "restarting") > 0:
-            break
+        if sender is not upstream and b.counter("drops", "restarting") > 0:
+            return False
+    assert sender is upstream, "it never came back in time"
     return False
 
 
@@ -139,7 +140,7 @@ def test_a_packet_that_a_customer_kept_for_half_a_second_is_known_after_a_stall(
     border.config["prefixes"].append("0.0.0.0/0")
     network.start()
     sender, receiver, upstream = Customer(a), Customer(b), Customer(border)
-    for attempt in range(5):  # On a busy host it may wait so long that it is dropped as stale.
+    for attempt in range(10):  # On a busy host it may wait so long that it is dropped as stale.
         payload, began = b"once %d" % attempt, time.monotonic()
         sender.send(receiver.address, payload)
         receiver.wait_for(payload)
@@ -153,3 +154,16 @@ def test_a_packet_that_a_customer_kept_for_half_a_second_is_known_after_a_stall(
         if b.counter("drops", "handed_back") > 0:
             return
     pytest.fail("it never came back in time")
+
+
+def test_one_of_two_owners_restarts_without_refusing_a_foreign_source(network):
+    a, near, far = network.build("ab ac")
+    a.config["access"]["extra_sources"] = ["203.0.113.0/24"]
+    near.config["prefixes"].append("10.9.0.0/16")
+    far.config["prefixes"] += ["10.9.0.0/16", "0.0.0.0/0"]
+    network.start()
+    sender, receiver = Customer(a), Customer(near)
+    near.stop()
+    near.start()
+    wait_for(lambda: sender.send("10.9.0.1", b"new", "203.0.113.1") or b"new" in receiver.received, "a way")
+    assert near.counter("drops", "restarting") == 0

@@ -346,6 +346,19 @@ TEST(RecentDeliveries, AMiddleFragmentIsKnownByItsBytesHoweverItIsCut) {
   }
 }
 
+TEST(RecentDeliveries, StillRefuseAFreshMiddleFragmentThatSharesItsNumberAndSomeBytes) {
+  const Bytes whole = ip_packet({address("10.1.0.1"), address("10.3.0.1"), IPPROTO_UDP, 1000, 80}, 4000);
+  Bytes other = whole;
+  ++other.at(2000);
+  RecentDeliveries deliveries(1);
+  deliveries.add(whole, true);
+  std::vector<bool> is_refused;
+  for_each_fragment(other, kCustomerMtu, [&](ByteView piece) {
+    if (as_fragment(piece).value().begin != 0) is_refused.push_back(deliveries.is_handed_back(piece));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused.at(0)), "is_refused");
+}
+
 TEST(RecentDeliveries, KnowsADatagramWholeAndInFragments) {
   for (const std::uint8_t protocol : {IPPROTO_UDP, IPPROTO_TCP, IPPROTO_GRE}) {
     const Bytes whole = ip_packet({address("10.1.0.1"), address("10.3.0.1"), protocol, 1000, 80}, 4000);

@@ -60,10 +60,12 @@ class CustomerEdge {
   }
 
   // For a whole IP packet that is to leave here. One that has entered by another router than its source's may
-  // be what this router's last life delivered.
+  // be what this router's last life delivered. But a destination with another owner is owed a restart with no
+  // loss.
   bool may_return_to_last_life(const Record& record) const {
     return table_.prefixes->owners().start.lacks_deliveries && record.header.hops != 0 &&
-           table_.prefixes->belongs_to_others(source_of(record.payload), record.trail[0].router);
+           table_.prefixes->belongs_to_others(source_of(record.payload), record.trail[0].router) &&
+           !table_.prefixes->has_another_owner(destination_of(record.payload));
   }
 
   // For a well-formed packet that entered at `ingress`, and does not fit where it must go next.

@@ -319,6 +319,15 @@ bool PrefixTable::belongs_to_others(const IpAddress& address, RouterId router) c
   });
 }
 
+bool PrefixTable::has_another_owner(const IpAddress& address) const {
+  return in_family_of(address, [&](const auto& family, auto key) {
+    const auto* claim = family.all.find(key);
+    if (claim == nullptr) return false;
+    while (claim->owner == self_ && !claim->is_first) --claim;
+    return claim->owner != self_;
+  });
+}
+
 std::vector<RouterId> PrefixTable::owners_of(const IpPrefix& prefix) const {
   return in_family_of(prefix.address, [&](const auto& family, auto key) {
     std::vector<RouterId> owners;

@@ -61,6 +61,8 @@ class PrefixTable {
   RouterId owner_of(const IpAddress& address) const;
   // Whether it has a longest prefix, and `router` does not claim that, in whatever state.
   bool belongs_to_others(const IpAddress& address, RouterId router) const;
+  // Whether any other router claims its longest prefix.
+  bool has_another_owner(const IpAddress& address) const;
   // All that claim exactly this prefix, in whatever state, the highest id first.
   std::vector<RouterId> owners_of(const IpPrefix& prefix) const;
   // Whether this router has a prefix, of any length, that holds the address.

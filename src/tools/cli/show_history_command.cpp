@@ -65,14 +65,19 @@ void define_listing(CLI::App& show, const std::string& name, const std::string& 
                     std::string (*render)(const Json&)) {
   CLI::App& command = *show.add_subcommand(name, help);
   auto request = std::make_shared<Json>(Json{{"command", name}});
+  auto times = std::make_shared<std::map<std::string, std::string>>();
+  const auto note_time = [=](const std::string& key, const std::string& text) {
+    (*times)[key] = text;
+    for (const auto& [end, each] : *times) (*request)[end + "_unix_s"] = parse_time_argument(each, false);
+    // A time of day ends the span that has begun, even if it lies just ahead.
+    if (times->contains("until") &&
+        (!times->contains("since") || request->at("until_unix_s") < request->at("since_unix_s")))
+      (*request)["until_unix_s"] = parse_time_argument(times->at("until"), true);
+  };
   const auto add_time = [&](const std::string& key, const std::string& description) {
     command
         .add_option_function<std::string>(
-            "--" + key,
-            [=](const std::string& text) {
-              (*request)[key + "_unix_s"] = parse_time_argument(text, key == "until");
-            },
-            description)
+            "--" + key, [=](const std::string& text) { note_time(key, text); }, description)
         ->type_name("WHEN");
   };
   add_time("since", fmt::format("Such as {}", kTimeForms));
