@@ -12,11 +12,18 @@ Of the first 400 stories, 27 failed on 0.9.0. Now 5 do. Of 600 fresh ones, 40 fa
 **A second tracing** found [links that the traffic would not take](bug-way-round-judged-by-unused-links.md), [wrong returns](bug-shrunken-link-returns-wrongly.md), [slight shrinking](bug-slightly-shrunken-link-kept.md) and [wrong needs](bug-lossy-link-needed-wrongly.md).
 Of 1,000 fresh seeds from 5001 on, 18 failed before and 12 do now. Four of those had passed: 5008, 5048, 5352 and 5522.
 
+**A third tracing** found [shrunken links that were not shared](bug-shrunken-link-not-shared.md) (5008, 5352), [harmless links that were left](bug-harmless-link-left-for-a-small-way.md) (5048, 5522) and [a tie of prices](bug-highest-prices-tie.md).
+Of 1,000 fresh seeds from 20001 on, 11 failed before and 7 do now, of which 20339 and 20381 had passed and lose 0.3 and 2%. Changes to grades and rates came in between too.
+
 | What is left | Seeds |
 | --- | --- |
-| Several slightly lossy links and a thin one, or a slight loss that is graded late | 2050, 2400, 2699, 3185, 3211, 3991 |
-| Several shrunken links that prices must share. Each leaving and return moves all shares at once. | 2340, 2622, 3054 |
-| Slow links whose prices settle late | 2512, 3598, 3818 |
+| The way to the neighbour crosses a far larger overload, which the traffic would miss | 5601, 10846 |
+| A trial fails on a thin link before the traffic has reached another owner, it seems | 20923 |
+| The way round has a fault that is graded late, or that no traffic shows, and only that would move routes on to a third | 5861, 5941, 7288, 20912 |
+| A harmless link is kept for an overload on its way round, while a thin link after it loses | 5367 |
+| A link shrinks before it has carried its traffic for 3 s, and by under a fifth | 5852 |
+| Prices settle late among thin or shrunken links | 5934, 6174, 6419, 20143 |
+| Not traced | 20339, 20381, 20812 |
 
 Keeping a returned link while both ways have a price mended two seeds of 2,000 and broke one. On one such story it lost 1.1% against 0.8%. It is in `experiments/left-to-prices/`.
 
