@@ -2,6 +2,7 @@
 #include "core/balance/balancer.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <random>
@@ -314,6 +315,15 @@ TEST(Balancer, OneOf300FlowsTakesAPathThatOthersFillIfItsBucketHasNone) {
     empty_buckets += pair.by_buckets == 0 ? 1 : 0;
   }
   EXPECT_GT(empty_buckets, 5);
+}
+
+// A known issue: each is over before it could be moved.
+TEST(Balancer, StillLets300ShortFlowsMissAPathThatOthersFill) {
+  PairBesideAFullLink pair;
+  int misses = 0;
+  for (int round = 0; round < 50; ++round) misses += pair.send_new_flows(300, 100ms) == 0 ? 1 : 0;
+  EXPECT_LT(misses, 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misses, 0), "misses");
 }
 
 TEST(Balancer, NoFlowOfMoreThanABucketsShareIsPutOnAFullPath) {

@@ -301,6 +301,24 @@ TEST(Rate, AFloodedLimitOnAnyClassButTheDefaultIsReportedApart) {
   }
 }
 
+// A known issue: it loses no more than a transfer that heeds the limit would.
+TEST(Rate, StillReportsNoLimitThatTheLowerEffortClassBarelyExceeds) {
+  TwoEnds pair;
+  pair.ends[0].fibre.class_mbps[raw(TrafficClass::kLowerEffort)] = 4;
+  settle(pair);
+  const std::vector<Flow> flows{{20}, {.mbps = 3.9, .tos = outer_tos(TrafficClass::kLowerEffort)}};
+  play(pair, flows, 5s);
+  const Instant steady = pair.now;
+  int reviews = 0;
+  int reports = 0;
+  play(pair, flows, 10s, [&] {
+    ++reviews;
+    reports += pair.ends[0].gauge(LinkGauge::kClassPacedBytes) > 0 ? 1 : 0;
+  });
+  ASSERT_GT(lost_since(pair, steady), 50);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(reports, reviews * 2 / 3), "reports");
+}
+
 TEST(Rate, ALimitOnTheLowerEffortClassThatTcpHeedsIsNoFaultOfTheLink) {
   TwoEnds pair;
   pair.ends[0].fibre.class_mbps[raw(TrafficClass::kLowerEffort)] = 4;
