@@ -9,3 +9,5 @@
 **Fix.** It is found so after 800 ms, or 100 ms after that answer was due if that is later. An answer that comes after all takes the finding back, so a table that then syncs for long is still awaited.
 
 **Tests.** `RestartOnTheWay.GivesUpALongLinkThatDropsDataWithinTwoSeconds` and `BesideACover.AnOwnerWhoseDataPassesLateIsAwaitedForAsLongAsItSyncs`.
+
+A roaming end's data address arrives after its session has opened, so the answer is due up to a round trip later. The first version overlooked that; `Roaming.TheLongestLinkIsNotTakenToCarryNoData` covers it.

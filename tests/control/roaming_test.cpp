@@ -72,6 +72,17 @@ TEST_P(Roaming, ReturnsWhenEitherEndRestarts) {
   }
 }
 
+TEST_P(Roaming, TheLongestLinkIsNotTakenToCarryNoData) {
+  net.delay = 300ms;
+  for (const std::size_t end : {0, 1}) {
+    net.run(5s);
+    net.start(end);
+    net.run(4s);
+    EXPECT_TRUE(is_up());
+    EXPECT_EQ(net[0].seen<DataBlocked>().size() + net[1].seen<DataBlocked>().size(), 0U) << end;
+  }
+}
+
 TEST_P(Roaming, TheLongestLinkIsBackWithinTwoSecondsOfARestart) {
   net.delay = 300ms;
   for (const std::size_t end : {0, 1}) {

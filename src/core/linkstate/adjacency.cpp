@@ -426,7 +426,9 @@ void Adjacency::await_first_answer(Instant now) {
   }
   Session& session = *session_;
   const Timers& timers = context_.settings.timers;
-  if (!can_speak()) session.first_answer_due = now + session.round_trip;
+  // A roaming end's address comes by the data port too, so it is awaited only for so long.
+  if (!can_speak() || (!can_carry_data() && now < since() + session.round_trip))
+    session.first_answer_due = now + session.round_trip;
   if (session.confirm) session.first_answer_due = std::max(session.first_answer_due, now);
   const Instant overdue = session.first_answer_due + timers.quiet_beat() + lateness();
   if (!is_coming_up() || now < std::max(since() + timers.dead, overdue)) return;
