@@ -12,7 +12,7 @@ The shares are looked up when a packet is stamped, so no class searches again fo
 A price alone would have moved voice off a link that bulk traffic fills, though voice passes that traffic and loses nothing. So a full link now says whether it has refused the expedited or the assured class, in an item that older routers flood unread.
 A higher price for classes than for floors was dropped on paper: traffic that cannot move takes a price to the top anyway, and the extra steps would not fit in 2 s.
 
-**Tests.** `FullClass.*` in the simulator.
+**Tests.** `FullClass.*` in the simulator, and `test_a_class_sends_another_way_what_its_path_has_no_room_for`.
 
 **Cost.** While any link is full, a class's packets are hashed and their hops looked up. That was not timed. Flows that give way have a longer path.
 

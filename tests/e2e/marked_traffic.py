@@ -25,11 +25,11 @@ class MarkedTraffic:
         self.customers = {router: Customer(router) for router in routers}
         self.numbers = itertools.count()
 
-    def send(self, source, destination, dscp):
+    def send(self, source, destination, dscp, padding=0):
         """One packet, of IPv4 and IPv6 in turn. Returns its payload."""
         number = next(self.numbers)
         ends = [("10.{}.0.1", "fd00:{}::1")[number % 2].format(end.number) for end in (source, destination)]
-        payload = b"%d %d" % (dscp, number)
+        payload = b"%d %d" % (dscp, number) + bytes(padding)
         self.customers[source].send_raw(with_dscp(ip_packet(*ends, payload, number % self.FLOWS + 1), dscp))
         return payload
 

@@ -95,6 +95,23 @@ def test_a_router_says_when_legacy_routers_leave_it_no_choice_and_an_upgrade_cur
     assert unmet(a) == {}
 
 
+def test_a_class_sends_another_way_what_its_path_has_no_room_for(network):
+    a, b, _ = network.build("ab ac cb")
+    a.config["port"][0]["capacity_mbps"] = 1
+    a.config["class"] = [{"dscp": [VOICE], "paths": "shortest"}]
+    network.start()
+    traffic = MarkedTraffic(a, b)
+    assert traffic.ports(a, b, VOICE) == {1}
+
+    def has_given_way():
+        for _ in range(200):
+            traffic.send(a, b, VOICE, padding=1000)
+        return flow(a, b)["class"]["status"] == "no_room" and a.port(2)["counters"]["packets_out"] > 0
+
+    wait_for(has_given_way, "flows to leave the full link")
+    wait_for(lambda: flow(a, b)["class"]["status"] == "honoured", "room for them again")
+
+
 def test_a_class_applies_in_transit_to_what_a_legacy_router_took_in(network):
     a, b, c = network.build("ab bc bc", legacy="a")
     b.config["port"][1]["tags"] = ["satellite"]
