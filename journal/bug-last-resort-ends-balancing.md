@@ -25,3 +25,5 @@
 | Drained links alone | A router that stopped beside a drained one lost 10 to 91 packets each way, over links of 40 to 100 ms, against none. An independent model-run test of routing found it. | A router that is about to stop looks like any drained one, and kept its quarter of the flows to the end. |
 
 Delivery comes first. `test_a_pair_that_only_last_resorts_join_spreads` is expected to fail.
+
+Its lossy case spreads by chance on a few seeds: 5 of 100 on 0.9.0, and 2 since. So one seed that changed its outcome was no regression.

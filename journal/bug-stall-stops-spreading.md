@@ -34,3 +34,14 @@ Of 2,500 drawn schedules two broke promise 4, and now none.
 
 From reading both; it was not measured. 0.6.0 waited 45 ms, took any datagram from either thread as a sign of life, and tripled its limit for up to 10 s after one late neighbour.
 Since 0.7.0 the limit is 20 ms, only the forwarding worker's answers count, and one stall buys little patience. So a worker that is kept off its core for 20 to 45 ms is now suspected. That is the price of finding cuts sooner, and was left.
+
+## Stalls of 5 ms, four times a second
+
+**Found by** an independent model-run test of the links. They lose 2%, and the pair stopped spreading after 2 s.
+
+**Fix.** While repair hides all of the loss, what is lost within 10 ms counts as one loss towards a grade. That spared the busy direction, and real routers then stopped spreading after 6 s, since the idle one loses single polls.
+Those now count with a lone run that the neighbour's data lost at the same moment. At first any run would do, and a link that lost half in both directions stayed in use for too long.
+
+**Test.** `Grades.SpareALinkThatStallsOftenAndLosesWhatItIsSentMeanwhile`.
+
+**Left.** An idle direction is still graded for stalls of 20 ms, and so is a link with too little traffic to lose runs.

@@ -8,4 +8,11 @@
 
 **What went wrong first.** Only data counted as having met no queue, while lost polls counted among the losses. That excused loss which fell mostly on polls.
 
-**Test.** The finder's script. The model of one link did not show the fault with one-way TCP and a wavering way back.
+**Test.** The finder's script held in one run. The model of one link did not show the fault with one-way TCP and a wavering way back.
+
+`Grades.SpareASlightLossThatComesOnlyWithTheLongestQueue` gives the meter such figures directly.
+
+## The same for policers
+
+Small packets that come at random, and load a link with a small bucket by 90%, get it graded too. A policer has no queue, but should spare a datagram that follows a pause, so we tried the same bound with those.
+The link was still graded, and a test of probes began to lose packets. Neither was traced. The code is in `experiments/unfinished/datagrams-after-a-pause.patch`.

@@ -8,8 +8,8 @@
 namespace plantain {
 namespace {
 
-bool was_graded(const TwoEnds& pair) {
-  return std::ranges::any_of(pair.ends[0].verdicts,
+bool was_graded(const TwoEnds& pair, int end = 0) {
+  return std::ranges::any_of(pair.ends[end].verdicts,
                              [](const auto& entry) { return entry.second.loss_grade > 0; });
 }
 
@@ -113,15 +113,31 @@ TEST(Grades, SpareALinkThatStallsOftenAndLosesWhatItIsSentMeanwhile) {
   for (const Duration stall : {5ms, 20ms}) {
     const auto stays_clean = [stall](TwoEnds& pair) {
       settle(pair);
-      for (int count = 0; count < 20; ++count) {
+      for (int count = 0; count < 60; ++count) {
         pair.offer(4, 250ms, 500);
         pair.set_both({.loss = 1});
         pair.offer(4, stall, 500);
         pair.set_both({});
       }
-      return !was_graded(pair);
+      return !was_graded(pair) && (stall > 5ms || !was_graded(pair, 1));  // That end is idle.
     };
     EXPECT_TRUE(always(5, stays_clean)) << stall / 1ms;
+  }
+}
+
+// As TCP overruns a queue whose rate is not proved. The same loss at any time is the link's.
+TEST(Grades, SpareASlightLossThatComesOnlyWithTheLongestQueue) {
+  for (const double missed_queued : {3, 1}) {
+    LossMeter meter;
+    Instant now(1h);
+    unsigned grade = 0;
+    for (int period = 0; period < 50; ++period) {
+      const LossTally tally{
+          .sent = 100, .data = 100, .missed = 3, .queued = 33, .missed_queued = missed_queued, .lost = 3};
+      now += kReviewInterval;
+      grade = meter.review(tally, {.last_suspected = now, .round_trip = 80ms}, now).grade;
+    }
+    EXPECT_EQ(grade > 0, missed_queued == 1);
   }
 }
 
@@ -135,6 +151,30 @@ TEST(Grades, FindLossAmidReordering) {
     return was_graded(pair);
   };
   EXPECT_TRUE(always(10, is_graded));
+}
+
+// It is offered over three times what it can read, and answers for every gap.
+TEST(Grades, StillMissALossBesideANeighborThatCannotKeepUp) {
+  TwoEnds pair;
+  pair.ends[0].fibre.loss = 0.05;
+  pair.ends[1].most_read = 1;  // Its socket holds ten.
+  pair.ends[1].time_to_read = 2ms;
+  pair.ends[1].sees_waits = true;
+  pair.offer(20, 4s, 1400, 0, [&] { pair.ends[1].links.note_overflow(); });
+  ASSERT_GT(pair.ends[0].count(LinkEvent::kRepairs), 50U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(was_graded(pair)), "was_graded");
+}
+
+TEST(Grades, StillFallOnAnIdleLinkThatStallsOften) {
+  TwoEnds pair;
+  settle(pair);
+  for (int count = 0; count < 60; ++count) {
+    pair.run_for(253ms);
+    pair.set_both({.loss = 1});
+    pair.run_for(20ms);
+    pair.set_both({});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(was_graded(pair)), "was_graded");
 }
 
 TEST(Grades, TakeNoSuddenReorderingForLoss) {

@@ -175,7 +175,7 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
   const std::optional<Duration> delay = stream.accept(counter, transmission, context_.arrived, context_.now);
   due_ = {};
   // Beyond a gap it is new, even if it is refused for lack of room for that gap.
-  if (delay || gap > 0) monitor_.silence.note_data(gap, context_.now);
+  if (delay || gap > 0) monitor_.note_data(gap, context_.now);
   // So is the first that a fence refuses.
   if (delay || stream.gap_before(counter + 1) > 0) witness_.note_heard(context_.now);
   if (!delay) return {DatagramDrop::kReplayed};

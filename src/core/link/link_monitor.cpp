@@ -92,13 +92,22 @@ void LinkMonitor::note_answer(TrafficClass traffic_class, Instant sent, bool was
   last_answer_ = now;
 }
 
+// A stall takes a run, and nothing before or after it.
+void LinkMonitor::note_gap(std::size_t datagrams, Instant now) {
+  const bool is_stall = datagrams > 1 && now > last_gap_ + kReviewInterval;
+  neighbor_stalled_ = is_stall ? now : Instant::min();
+  last_gap_ = now;
+}
+
 void LinkMonitor::note_losses(TrafficClass traffic_class, std::size_t datagrams, Instant now) {
   silence.note_losses(datagrams, now);
   if (silence.is_strained(now) && now > std::max(swallowed_until_, overloaded_until_)) last_dense_loss_ = now;
   if (rate->is_full_apart(traffic_class, now)) return;
   if (rate->suspects_congestion(now)) last_suspected_ = now;
   (now <= swallowed_until_ ? tally_.swallowed : tally_.lost) += static_cast<double>(datagrams);
-  const bool is_new_incident = datagrams > 0 && now >= incident_began_ + kLongestIncident;
+  // A stall takes only one poll from an idle direction, but shows in the other. The next poll tells of it.
+  const bool is_shared = now < neighbor_stalled_ + loss_wait() + kReviewInterval / 2;
+  const bool is_new_incident = datagrams > 0 && !is_shared && now >= incident_began_ + kLongestIncident;
   if (is_new_incident) incident_began_ = now;
   tally_.followers += static_cast<double>(datagrams - is_new_incident);
 }

@@ -20,6 +20,11 @@ class LinkMonitor {
   void note_progress(TrafficClass traffic_class, const OutboundStream::Progress& progress, Duration held,
                      Instant now);
   void note_poll(TrafficClass traffic_class, const OutboundStream::PollOutcome& outcome, Instant now);
+  // The neighbour's, which shows so many to be missing.
+  void note_data(std::size_t missing_before, Instant now) {
+    silence.note_data(missing_before, now);
+    if (missing_before > 0) note_gap(missing_before, now);
+  }
   // Of first transmissions or polls.
   void note_losses(TrafficClass traffic_class, std::size_t datagrams, Instant now);
   // A grade does not end soon after.
@@ -58,6 +63,7 @@ class LinkMonitor {
 
  private:
   void note_answer(TrafficClass traffic_class, Instant sent, bool was_mostly_delivered, Instant now);
+  void note_gap(std::size_t datagrams, Instant now);
   void count_data(TrafficClass traffic_class, const Delivery& delivery);
   Liveness liveness(Instant now) const;
 
@@ -69,6 +75,8 @@ class LinkMonitor {
   LossFinding loss_;
   Instant last_suspected_ = Instant::min();
   Instant incident_began_ = Instant::min();
+  Instant last_gap_ = Instant::min();  // In the neighbour's data.
+  Instant neighbor_stalled_ = Instant::min();
   Instant last_dense_loss_ = Instant::min();
   std::array<std::uint32_t, kTrafficClasses> dropped_there_{};
   ClassWatch classes_;

@@ -219,8 +219,9 @@ bool LossMeter::is_pattern(Duration round_trip) {
   if (charged - worst <= all.sent * kHarmlessLoss / 2) return false;
   if (all.lost_a_repair) return periods >= kHarmfulPeriods;
   // A stall is no fault of the link, and loses all that is sent in it.
+  const double incidents = all.lost + all.swallowed - all.followers;
   const bool may_be_stalls = all.followers > 0 && !does_harm(finding_.share, round_trip) &&
-                             all.lost + all.swallowed - all.followers < all.sent * kHarmlessLoss;
+                             incidents < std::max<double>(all.sent * kHarmlessLoss, kHarmlessPeriods);
   return periods >= kHarmlessPeriods && !may_be_stalls;
 }
 
