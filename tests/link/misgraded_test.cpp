@@ -109,6 +109,17 @@ TEST(Grades, SpareALongLinkWhosePolicerASurgeMeets) {
   }
 }
 
+TEST(Grades, StillFallOnALongLinkWhoseBucketHidesASurgeForSeconds) {
+  const auto stays_clean = [](TwoEnds& pair) {
+    pair.set_both({.delay = 250ms, .mbps = 10, .queue = 0ms, .bucket_bytes = 375'000});
+    settle(pair);
+    play(pair, {{5}}, 2s);
+    play(pair, {{10.5}}, 5s);
+    return !was_graded(pair);
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always(10, stays_clean)), "stays_clean");
+}
+
 TEST(Grades, SpareALinkThatStallsOftenAndLosesWhatItIsSentMeanwhile) {
   for (const Duration stall : {5ms, 20ms}) {
     const auto stays_clean = [stall](TwoEnds& pair) {
