@@ -8,3 +8,5 @@
 - **Result,** one run of the finder's script: the last loss came 0.2 s after a pause, and 1.4 s after a restart, which is the reading of the main table.
 - **Tests.** `test_a_box_with_many_routes_behind_a_discarding_default_resumes_at_once_and_leaves_nothing`, which failed before, and `OverlayTable.NoRouteWaitsForAnothersThrowsNorTwiceForItsOwn`.
 - **Left.** After a start, the other box's default route itself waits until its throws are written.
+
+**A fault of the fix,** found by an independent model-run test of it. `plantain-watch` knew a successor by the device's index, so where the router makes its own device, it went on removing the successor's throws, and for up to 2.2 s some packets left by the wrong box. It now also looks by name. Only that test's own script has shown this; the project has no test of it.

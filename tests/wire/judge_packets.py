@@ -231,13 +231,15 @@ class PacketJudge(Judge):
 
     def _was_taken_back_unseen(self, earlier, later):
         """A link that the lab has cut shows no packet. So one may have lain on such a link, if it was passed
-        inside a router that had one."""
+        inside a router where one had just failed."""
         came = earlier.sent.time
         for hop, other in zip(earlier.hops, later.hops):
             if other.time < hop.time:
-                return hop.time > came + LEAST_TIME_ON_A_CUT_LINK_S and any(
-                    end[0] == hop.end[0] and end not in state.working
-                    for state in self.timeline.states_between(came, hop.time) for end in state.far_end)
+                then = self.timeline.states_between(came, hop.time)
+                lately = self.timeline.states_between(came - RECOVERY_S, hop.time)
+                worked = {end for state in lately for end in state.working if end[0] == hop.end[0]}
+                return self.network.is_in_lab and hop.time > came + LEAST_TIME_ON_A_CUT_LINK_S \
+                    and any(end not in state.working for state in then for end in worked)
             came = hop.time
         return False
 

@@ -1,5 +1,6 @@
 #include "daemon/shell/sentinel.hpp"
 
+#include <net/if.h>
 #include <poll.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
@@ -23,10 +24,13 @@ constexpr Duration kExitPollInterval = 5ms;
 struct SignOfLife {
   Sentinel::Order order;
   std::int64_t device = 0;
+  std::array<char, IF_NAMESIZE> device_name{};
 };
 
+// A device that the router made goes with it, and its successor's has another index.
 bool is_device_open(const SignOfLife& last) {
-  const std::optional<KernelInterface> device = kernel_interface(static_cast<int>(last.device));
+  std::optional<KernelInterface> device = kernel_interface(static_cast<int>(last.device));
+  if (!device && last.device != 0) device = kernel_interface(last.device_name.data());
   return device && device->has_carrier;
 }
 
@@ -80,7 +84,8 @@ void Sentinel::guard(const Order& order) {
 }
 
 void Sentinel::send_sign(const FileDescriptor& socket) const {
-  const SignOfLife sign{order_, device_->index()};
+  SignOfLife sign{order_, device_->index()};
+  device_->name().copy(sign.device_name.data(), sign.device_name.size() - 1);
   ::send(socket.get(), &sign, sizeof sign, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
