@@ -21,3 +21,5 @@ Only polls go into a burst. A link that has lately lost, and holds up data, is n
 lose over three packets, against 21. Doing so on any quiet link left 3, and mended `Repair.StillLosesPacketsToLongBurstsOnASlowLink`. That was not kept: it polls every stalled host up to five times as often, and could not be tried on crowded ones.
 
 And each burst ends an unconfirmed pace, so that the backlog overflows a short queue. Keeping a pace that had cured a flood lost 40% fewer packets, but in 13 of 60 runs against 14, and made a seed of the campaign fail. It was not kept.
+
+Polls on any quiet link were [tried again](../experiments/polls-into-bursts/README.md), and again not kept.

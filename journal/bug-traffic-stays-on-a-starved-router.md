@@ -20,4 +20,6 @@ With a first version, percent delivered in each second from the start of the sta
 
 That version kept a neighbour that cost under a fifth of the traffic, as B6 keeps a link that is only full. But no router has a rate that it ought to be full at, so any lasting shedding now counts.
 
-**Left.** Leaving can take 3 s, since a grant first waits out a hiccup. A starved neighbour is kept if its sender is late too.
+An independent model-run reading found that a link left under a flood larger than its own rate was probed for that flood for ever. The flood is now forgotten after 10 s.
+
+**Left.** Shedding raises no price, so flows on explicit paths stay if they lose under a tenth. Leaving can take 3 s, since a grant first waits out a hiccup. A starved neighbour is kept if its sender is late too.

@@ -137,6 +137,8 @@ int UdpSocket::send(const Destination& to, ByteView bytes, std::size_t segment_s
 // those. While fragments are forbidden, it makes none of a lone datagram that it knows to be too long either.
 void UdpSocket::forbid_fragments(bool forbids) {
   if (std::exchange(forbids_fragments_, forbids) == forbids) return;
+  // A host with ip_no_pmtu_disc sets DF on neither.
+  if (get_option<int>(descriptor(), SOL_IP, IP_MTU_DISCOVER) == IP_PMTUDISC_DONT) return;
   set_option(descriptor(), SOL_IP, IP_MTU_DISCOVER, forbids ? IP_PMTUDISC_DO : IP_PMTUDISC_WANT);
 }
 

@@ -60,6 +60,7 @@ TEST_F(OverrunLink, IsRememberedWhileItIsAwaitedUntilAProbePasses) {
   EXPECT_TRUE(stated().is_over);
   EXPECT_NEAR(3e6 + watch.probe().rate, 1.25 * 7e6, 1e5);
   watch.note_probe_passed();
+  EXPECT_FALSE(watch.statement());
   run(1s, 3, 5);
   EXPECT_FALSE(watch.statement());
 }

@@ -11,10 +11,10 @@ namespace {
 // Its link has a way round with room, and has never carried more.
 struct StarvedNeighbor : testing::Test {
   void run(Duration time, double share_shed, bool is_router_late) {
-    constexpr double kBytesInAReading = 1e6;
+    const double bytes_in_a_reading = flood * 1e6;
     for (const Instant end = now + time; now < end; now += 100ms) {
-      shed += kBytesInAReading * share_shed;
-      sent += kBytesInAReading * (1 - share_shed);
+      shed += bytes_in_a_reading * share_shed;
+      sent += bytes_in_a_reading * (1 - share_shed);
       LinkReading reading{.offered_bytes = sent, .delivered_bytes = sent, .has_busy_host = true};
       load.add_to(reading, static_cast<std::uint64_t>(shed), is_router_late);
       log.note(reading, now);
@@ -25,6 +25,7 @@ struct StarvedNeighbor : testing::Test {
   }
 
   Instant now{1h};
+  double flood = 1;  // Times 10 MB/s.
   double sent = 0;
   double shed = 0;
   ShedLoad load;
@@ -37,6 +38,23 @@ TEST_F(StarvedNeighbor, IsLeftWithinASecond) {
   run(1s, 0.3, false);
   EXPECT_EQ(shrink.remedy(), Remedy::kDearer);
   EXPECT_TRUE(overrun.statement().has_value());
+  flood = 0;
+  for (int second = 0; second < 20; ++second) {
+    run(1s, 0, false);
+    EXPECT_EQ(shrink.remedy(), Remedy::kDearer) << "with no probe passed, after " << second;
+  }
+}
+
+TEST_F(StarvedNeighbor, IsNotProbedForAFloodForEver) {
+  run(2s, 0, false);
+  flood = 10;
+  run(1s, 0.95, false);
+  flood = 0;
+  run(2s, 0, false);
+  EXPECT_GT(shrink.probe().rate, 50e6);
+  run(10s, 0, false);
+  EXPECT_GT(shrink.probe().rate, 0);
+  EXPECT_LT(shrink.probe().rate, 12e6);
 }
 
 TEST_F(StarvedNeighbor, ThatLosesNothingMovesNoRoute) {

@@ -9,8 +9,8 @@ import random
 
 import pytest
 
+from known_issues import Owed
 from simulated import loss_from
-from test_link_known_issues import Owed
 
 LINK_MBPS, WIRE_BYTES, FULLNESS = 10, 1080, 0.7
 TRAFFIC_FROM_S, FAULTS_AT_S = 9, (13, 17, 21)  # the lab's links have their capacities from 8 s

@@ -4,10 +4,10 @@ import time
 
 import pytest
 
+from known_issues import Owed
 from routers import wait_for
 from simulated import loss_from, traffic, two_large_flows
 from test_link_faults import build, set_capacity
-from test_link_known_issues import Owed
 
 WIRE_BITS = 1080 * 8
 START_S = 9  # the lab's links have their capacities from 8 s

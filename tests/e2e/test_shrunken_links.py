@@ -240,7 +240,7 @@ def test_tcp_that_fills_a_queue_of_a_second_at_once_ends_no_session(network):
     a, b = build(network, "ab", timers={})
     a.sh("tc qdisc replace dev wire-ab root tbf rate 20mbit burst 2m latency 50ms")
     b.serve("iperf3", "--server", "--forceflush")
-    a.run("iperf3", "--client", b.address, "--parallel", "4", "--congestion", "cubic", "--time", "2")
+    a.run("iperf3", "--client", b.address, "--parallel", "4", "--congestion", "cubic", "--bytes", "10M")
     assert [near.port(far)["counters"]["times_down"] for near, far in ((a, b), (b, a))] == [0, 0]
 
 

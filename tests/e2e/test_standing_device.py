@@ -18,6 +18,8 @@ UDP_SEGMENT = 103
 SEGMENTS = 64
 EXPEDITED = 46 << 2
 STANDING_FRAMES = 1500
+# Without these the kernel is stricter with a filter.
+AS_THE_SERVICE = ["setpriv", "--bounding-set=-perfmon,-sys_admin"]
 
 
 def start_ingress(network, is_moved, tos=0, wrapper=()):
@@ -114,7 +116,8 @@ def calls_delivered(network, tos, other_addresses=0, wrapper=()):
         overload(5, {})
         overload(20, calls)
         overload(10, {})
-        if (delivered := router.counter("data", "delivered") - before) in (0 if wrapper else 40, 40):
+        delivered = router.counter("data", "delivered") - before
+        if delivered == 40 or (wrapper == WITHOUT_BPF and delivered == 0):
             break
     wait_for(lambda: router.counter("io", "access_overflow") > 10_000, "the others' drops to be counted")
     return delivered
@@ -125,7 +128,7 @@ def test_an_overloaded_ingress_keeps_room_for_voice(network):
 
 
 def test_an_overloaded_ingress_keeps_room_for_other_customers(network):
-    assert calls_delivered(network, tos=0) == 40
+    assert calls_delivered(network, tos=0, wrapper=AS_THE_SERVICE) == 40
 
 
 @known_issue("nothing else can choose what a TUN device drops")

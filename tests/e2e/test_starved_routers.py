@@ -89,15 +89,16 @@ def test_tcp_keeps_a_share_beside_a_flood_at_the_ingress_of_both(network):
 
 @pytest.mark.parametrize("mode", ["legacy", "multipath"])
 def test_traffic_leaves_a_starved_router_for_a_way_with_room(network, mode):
-    a, b, _, _, z = build(network, "ab bz ac cd dz", mode=mode)
+    a, b, _, d, z = build(network, "ab bz ac cd dz", mode=mode)
 
-    def sheds_nothing_for_a_second():
+    def sheds_nothing_for_three_seconds():
         shed = shed_by(a)
-        time.sleep(1)
+        time.sleep(3)
         return shed_by(a) == shed and a.router.route_to(z.router) == ["a", "c", "d"]
 
     with Starvation(b.router):
         flood(a, z)
         a.router.wait_for_log("(shrunk)")
-        wait_for(sheds_nothing_for_a_second, "the loss to end")
+        wait_for(sheds_nothing_for_three_seconds, "the loss to end")
+    assert d.port(z)["counters"]["packets_out"] > 0
     wait_for(lambda: a.router.route_to(z.router) == ["a", "b"], "the link to return")

@@ -46,6 +46,8 @@ TEST(Campaign, LinksWithRoomLoseNoMoreOftenThanBefore) {
   const std::vector<Outcome> outcomes = play_seeds(play_link_with_room, 1, 240 / kFewerSeeds);
   expect_no_more_often(outcomes, "failed", 0.085);
   expect_no_more_often(outcomes, "false_rate", 0.01);
+  // The mean is under 0.005, and one run can lose half.
+  EXPECT_LE(sum_of(outcomes, "lost_share"), 1 + 0.01 * static_cast<double>(outcomes.size()));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <random>
 
 namespace plantain {
 namespace {
@@ -10,13 +11,13 @@ namespace {
 // It sends one packet in each millisecond.
 class GuardedQueue {
  public:
-  // Returns how many packets are dropped. One in `light_one_in` is of a light flow.
-  int offer(double load, Duration time, int light_one_in = 0) {
+  // Returns how many packets are dropped. So many in ten are of light flows.
+  int offer(double load, Duration time, int light_in_ten = 0) {
     int dropped = 0;
     for (const Instant end = now_ + time; now_ < end; now_ += 1ms) {
       pie_.update(queued_, kPacket * 1000, now_);
       for (due_ += load; due_ >= 1; --due_) {
-        const bool is_light = light_one_in > 0 && ++offered_ % light_one_in == 0;
+        const bool is_light = static_cast<int>(random_() % 10) < light_in_ten;
         const bool drops = pie_.judge(queued_, false, is_light) == QueueVerdict::kDrop;
         light_dropped += drops && is_light ? 1 : 0;
         dropped += drops ? 1 : 0;
@@ -36,7 +37,7 @@ class GuardedQueue {
   Instant now_{1h};
   std::size_t queued_ = 0;
   double due_ = 0;
-  int offered_ = 0;
+  std::mt19937 random_{1};
 };
 
 TEST(Pie, AFloodThatHasGoneCostsTheNextSmallExcessNothing) {
@@ -52,12 +53,19 @@ constexpr int kLeastDropped = 1000 - 120 - 8;
 
 TEST(Pie, SparesLightFlowsAndDropsFromTheOthers) {
   GuardedQueue queue;
-  EXPECT_GE(queue.offer(1.2, 5s, 7), kLeastDropped);
+  const int dropped = queue.offer(1.2, 5s, 1);
+  EXPECT_GE(dropped, kLeastDropped);
+  EXPECT_LE(dropped, 1000);
   EXPECT_EQ(queue.light_dropped, 0);
 }
 
-TEST(Pie, KeepsTheQueueShortThoughAllFlowsAreLight) {
-  EXPECT_GE(GuardedQueue().offer(1.2, 5s, 1), kLeastDropped);
+TEST(Pie, DropsAsEverWhereMostPacketsAreOfLightFlows) {
+  for (const int light_in_ten : {7, 9, 10}) {
+    GuardedQueue queue;
+    const int dropped = queue.offer(1.2, 5s, light_in_ten);
+    EXPECT_EQ(dropped, GuardedQueue().offer(1.2, 5s)) << light_in_ten;
+    EXPECT_NEAR(queue.light_dropped, dropped * light_in_ten / 10, 40) << light_in_ten;
+  }
 }
 
 }  // namespace

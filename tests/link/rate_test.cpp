@@ -452,6 +452,36 @@ TEST(Rate, StillIsFoundLateOnASlowLongLinkWithADeepQueue) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(least_mbps, 0.7), "least_mbps");
 }
 
+TEST(Rate, ABurstThatTakesSecondsToCrossWithdrawsNoLink) {
+  TwoEnds pair;
+  pair.set_both({.delay = 20ms, .mbps = 5, .queue = 5s});
+  settle(pair);
+  for (int packet = 0; packet < 2000; ++packet) pair.send(1400);
+  play(pair, {{1}}, 7s);
+  for (const TwoEnds::End& end : pair.ends) {
+    for (const auto& [when, verdict] : end.verdicts) EXPECT_NE(verdict.liveness, Liveness::kDead);
+  }
+  const Instant drained = pair.now;
+  play(pair, {{1}}, 1s);
+  EXPECT_EQ(lost_since(pair, drained), 0);
+}
+
+TEST(Rate, TheBacklogOfAMendedLinkDoesNotOverflowAShortQueueAgainAndAgain) {
+  for (Duration before = 2s; before < 2100ms; before += 20ms) {
+    TwoEnds pair;
+    pair.set_both({.delay = 200ms, .mbps = 20, .queue = 6ms});
+    settle(pair);
+    const std::vector<Flow> flows{{.mbps = 12, .clump = 4}};
+    play(pair, flows, before);
+    pair.ends[0].fibre.mbps = 2;
+    play(pair, flows, 3s);
+    pair.ends[0].fibre.mbps = 20;
+    const Instant mended = pair.now;
+    play(pair, flows, 5s);
+    EXPECT_EQ(lost_since(pair, mended + 2s), 0) << before / 1ms;
+  }
+}
+
 TEST(Rate, ASlowLinkSendsNoJumboDatagrams) {
   TwoEnds pair(1, {1, 1}, kCapabilities, 8972);
   pair.set_both({.mbps = 2, .queue = 20ms});

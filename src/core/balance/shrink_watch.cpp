@@ -58,6 +58,8 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
   if (remedy_ != Remedy::kNone && now >= borne_out_ + kMemory) come_back(now);
   if (!log.covers(kSpan)) return;
   if (remedy_ != Remedy::kNone) {
+    // The flood may have been more than the link itself carries, and then no probe for it would ever pass.
+    if (now >= left_ + kRelapseWithin) shed_traffic_ = 0;
     review(log, ways, now);
   } else if (log.carriage(1).offered() > 0) {
     // What it carried only briefly may have come out of a policer's bucket, so only a collapse from that

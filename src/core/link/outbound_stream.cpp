@@ -9,6 +9,14 @@ namespace plantain {
 namespace {
 
 constexpr std::size_t kMostDatagramsInBurst = 64;  // The kernel's limit for UDP_SEGMENT.
+// Chance does not lose so many datagrams in a row.
+constexpr std::size_t kCrowd = 16;
+
+// A crowd that has overflowed a short queue would do so in every round trip, so its next try is spread over
+// one.
+Duration scatter_of(std::uint64_t counter, const KeptDatagram& datagram, Duration round_trip) {
+  return datagram.was_repaired_in_a_crowd ? round_trip * static_cast<int>(counter * 37 % 101) / 101 : 0ns;
+}
 
 StreamPlace place_of(const KeptDatagram& datagram) {
   return load<PackedPlace>(datagram.bytes + kHeaderSize + offsetof(DataPrefix, place)).unpacked();
@@ -110,6 +118,8 @@ OutboundStream::Burst OutboundStream::take_burst(
 // What has been lost twice goes alone, in case its company was the cause.
 void OutboundStream::for_each_part(const Burst& burst, Instant now,
                                    absl::FunctionRef<void(ByteView, std::size_t)> send) {
+  for (std::size_t index = 0; index < burst.count && burst.is_repair; ++index)
+    buffer_[burst.first + index].was_repaired_in_a_crowd = burst.count >= kCrowd;
   for (std::size_t done = 0, count = 0; done < burst.count; done += count) {
     const std::uint64_t first = burst.first + done;
     count = buffer_[first].attempts > 2 ? 1 : bursts_.take(burst.count - done, burst.is_repair, now);
@@ -250,6 +260,9 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Dura
       review.unanswered = std::min(review.unanswered, datagram.sent);
     } else if (reported_ < datagram.sent + wait && now < datagram.sent + wait + hold) {
       review.next = std::min(review.next, datagram.sent + wait + hold);
+    } else if (const Duration scatter = scatter_of(counter, datagram, wait);
+               scatter > 0ns && now < datagram.sent + wait + scatter) {
+      review.next = std::min(review.next, datagram.sent + wait + scatter);
     } else if (note_lost(datagram, review, now); repairs && datagram.attempts < kMostAttempts) {
       datagram.state = State::kLost;
       lost_.push_back(counter);

@@ -19,7 +19,7 @@ constexpr Duration kLongestTarget = 60ms;
 constexpr double kTargetBytes = 16 * kUsualDatagram;
 // Traffic that ignores drops is cut off at this many times the target.
 constexpr double kLimitInTargets = 5;
-// Where all flows are light, they are spared only so many drops.
+// By heavy flows, for light ones.
 constexpr double kMostOwed = 16;
 
 // The RFC's table of steps, which make a small probability change slowly.
@@ -51,7 +51,7 @@ void Pie::update(std::size_t queued_bytes, double rate, Instant now) {
   lately_ = passed > kLongestBurst
                 ? Lately{}
                 : Lately{lately_.seconds * kept + seconds, lately_.growth * kept + delay - last_delay,
-                         lately_.judged * kept, lately_.dropped * kept};
+                         lately_.judged * kept, lately_.dropped * kept, lately_.heavy * kept};
 
   // What a flood needed says nothing of the traffic that is left when it has gone elsewhere.
   if (probability_ > kMostMarked && drains_unaided()) probability_ = 0;
@@ -71,8 +71,10 @@ QueueVerdict Pie::judge(std::size_t queued_bytes, bool is_ecn_capable, bool is_o
     verdict = is_ecn_capable ? QueueVerdict::kMark : QueueVerdict::kQueue;
   // A flood heeds no drop, and a longer queue would only slow the search for the link's rate.
   const bool is_flood = lately_.dropped > lately_.judged / 2;
-  if (is_short(bytes) || is_flood) drops_owed_ = 0;
-  if (is_of_light_flow && !is_flood && verdict == QueueVerdict::kDrop &&
+  // A few heavy flows among many light ones would lose everything in their place.
+  const bool may_spare = !is_flood && lately_.heavy > lately_.judged / 2;
+  if (is_short(bytes) || !may_spare) drops_owed_ = 0;
+  if (is_of_light_flow && may_spare && verdict == QueueVerdict::kDrop &&
       drops_owed_ < std::min(kMostOwed, target_bytes_ / 2 / kUsualDatagram)) {
     ++drops_owed_;
     verdict = QueueVerdict::kQueue;
@@ -81,6 +83,7 @@ QueueVerdict Pie::judge(std::size_t queued_bytes, bool is_ecn_capable, bool is_o
     verdict = is_ecn_capable ? QueueVerdict::kMark : QueueVerdict::kDrop;
   }
   ++lately_.judged;
+  lately_.heavy += is_of_light_flow ? 0 : 1;
   lately_.dropped += verdict == QueueVerdict::kDrop ? 1 : 0;
   return verdict;
 }

@@ -43,6 +43,7 @@ class Pie {
     double growth = 0;  // Of the delay.
     double judged = 0;
     double dropped = 0;
+    double heavy = 0;  // Packets of no light flow.
   } lately_;
 };
 

@@ -318,7 +318,9 @@ void RateController::update_pace(Instant now) {
   // Too high a pace costs a repair, and too low a one packets.
   pace_ = ahead * ceiling() + kRateDoubt;
   const double window = pace_ * ((round_trip() + kMostInFlight) / 1.0s) + kFewestInRound * kUsualDatagram;
-  is_capped_ = meter_.odometer() - answered_ > window;
+  // If all that was sent arrived, the route may only be longer, and then the round trip is not yet known.
+  const bool may_be_longer = rate_ == 0 && !dip_->is_judged && !dip_->is_for_loss && !dip_->was_overrun;
+  is_capped_ = meter_.odometer() - answered_ > window && !may_be_longer;
   if (!is_capped_) return;
   pace_ = trickle();
   last_used_ = now;

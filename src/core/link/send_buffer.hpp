@@ -35,7 +35,8 @@ struct KeptDatagram {
   std::uint8_t ecn = 0;
   Strand strand{};
   bool starts_block = false;
-  std::uint8_t witnesses = 0;  // For a burst of this many datagrams, if any; see BurstWatch.
+  bool was_repaired_in_a_crowd = false;  // The last time.
+  std::uint8_t witnesses = 0;            // For a burst of this many datagrams, if any; see BurstWatch.
 };
 
 class SendBuffer {

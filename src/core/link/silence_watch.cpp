@@ -54,6 +54,9 @@ void SilenceWatch::compare_notes(LinkSession::Shared& others, Instant now, Liven
   strained_ = others.strained;
   if (std::exchange(samples_shared_, samples_taken_) != samples_taken_)
     others.round_trip.store(samples_[(samples_taken_ - 1) % samples_.size()], std::memory_order_relaxed);
+  if (unanswered_.size() >= kWitnesses && present != Liveness::kDead &&
+      others.answered.load() < unanswered_.front())
+    heard_ahead_of_answers_ = others.heard;
   if (unanswered_.size() < kWitnesses || (present >= Liveness::kSilent && now >= suspect_at())) return;
 
   link_.round_trip = others.round_trip.load(std::memory_order_relaxed);
@@ -86,9 +89,12 @@ Instant SilenceWatch::in_question_at() const {
 }
 
 Instant SilenceWatch::dead_at() const {
-  return std::clamp(std::max(earliest_dead_, link_.heard + limits_.dead),
-                    after_silence(kWitnesses - 1, limits_.dead),
-                    after_silence(kWitnesses - 1, 4 * limits_.dead));
+  const auto within = [&](Instant wanted, int dead_times) {
+    return std::clamp(wanted, after_silence(kWitnesses - 1, limits_.dead),
+                      after_silence(kWitnesses - 1, dead_times * limits_.dead));
+  };
+  return std::max(within(std::max(earliest_dead_, link_.heard + limits_.dead), 4),
+                  within(heard_ahead_of_answers_ + limits_.dead, kDeepestQueue));
 }
 
 // A thread that is always late must still find a failure.

@@ -12,6 +12,9 @@
 
 namespace plantain {
 
+// In dead times. While a neighbour is still heard, its answers may stand in the underlay's queue for so long.
+inline constexpr int kDeepestQueue = 10;
+
 class SilenceWatch {
  public:
   void set_limits(const SilenceLimits& limits) { limits_ = limits; }
@@ -102,6 +105,7 @@ class SilenceWatch {
   Instant strained_{};
   std::size_t arrivals_since_loss_ = 0;
   LinkNews link_;
+  Instant heard_ahead_of_answers_{};  // When the link was last heard, with no lane's answer past this one's.
   Instant earliest_suspect_{};
   Instant earliest_dead_{};
   Instant answers_resume_{};

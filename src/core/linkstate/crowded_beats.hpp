@@ -2,6 +2,7 @@
 // queue with data, so a flood can delay or drop them all while the workers go on hearing the neighbour.
 #pragma once
 
+#include "core/link/silence_watch.hpp"
 #include "core/linkstate/settings.hpp"
 
 namespace plantain {
@@ -11,8 +12,9 @@ namespace plantain {
 inline bool may_be_crowded_out(Instant last_beat, const LinkSession::Shared& workers, const Timers& timers,
                                Instant now) {
   const Duration lately = timers.dead / 2;
-  if (now >= workers.heard.load() + lately || now >= last_beat + 4 * timers.dead) return false;
-  return workers.strained.load() > last_beat || workers.answered.load() < last_beat + lately;
+  if (now >= workers.heard.load() + lately) return false;
+  if (workers.answered.load() < last_beat + lately) return now < last_beat + kDeepestQueue * timers.dead;
+  return workers.strained.load() > last_beat && now < last_beat + 4 * timers.dead;
 }
 
 }  // namespace plantain

@@ -1,14 +1,7 @@
-"""What users are owed, and links do not give yet. The README describes each."""
+"""A link whose route becomes much longer (rule L6)."""
 import json
 
-import pytest
 
-
-class Owed(Exception):
-    """So that no other failure passes for the known one."""
-
-
-@pytest.mark.xfail(strict=True, raises=Owed, reason="the sender's backlog outlasts the rise by over 2 s")
 def test_a_link_whose_delay_rises_tenfold_recovers_within_two_seconds(plantain, tmp_path):
     (tmp_path / "map.json").write_text(json.dumps({
         "name": "pair", "routers": [{"name": "a"}, {"name": "b"}],
@@ -22,5 +15,4 @@ def test_a_link_whose_delay_rises_tenfold_recovers_within_two_seconds(plantain, 
     for seed in range(1, 201):
         report.unlink(missing_ok=True)
         plantain("sim", scenario, "--seed", seed, "--report", report, check=False)
-        if json.loads(report.read_text())["promises"]["recovery"]["violations"]:
-            raise Owed(f"seed {seed} breaks recovery")
+        assert not json.loads(report.read_text())["promises"]["recovery"]["violations"], seed
