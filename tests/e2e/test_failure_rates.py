@@ -13,10 +13,10 @@ from schedules import count_failures, draws_of, failing_schedules
 pytestmark = [pytest.mark.big, pytest.mark.simulated]
 
 # Failures among the runs that each test plays.
-DRAWN = 15
-DRAWN_WITH_TRANSFERS = 89
-SAVED = 312
-IMPAIRMENTS = 3
+DRAWN = 11
+DRAWN_WITH_TRANSFERS = 31
+SAVED = 307
+IMPAIRMENTS = 1
 
 ONLY_SOMETIMES = re.compile(r"(recovery|spreading) violated \d+ times"
                             r"|\d+ packets were downgraded .* stable network")
