@@ -64,7 +64,7 @@ TEST(Pie, DropsAsEverWhereMostPacketsAreOfLightFlows) {
     GuardedQueue queue;
     const int dropped = queue.offer(1.2, 5s, light_in_ten);
     EXPECT_EQ(dropped, GuardedQueue().offer(1.2, 5s)) << light_in_ten;
-    EXPECT_NEAR(queue.light_dropped, dropped * light_in_ten / 10, 40) << light_in_ten;
+    EXPECT_NEAR(queue.light_dropped, dropped * light_in_ten / 10.0, 40) << light_in_ten;
   }
 }
 
