@@ -126,7 +126,7 @@ void LinkMonitor::forgive_losses() {
 void LinkMonitor::review(unsigned workers, Instant now) {
   reordering.review();
   rate->review(workers, now);
-  Overrun overrun{.last_suspected = last_suspected_, .round_trip = silence.round_trip()};
+  SendersPart overrun{.last_suspected = last_suspected_, .round_trip = silence.round_trip()};
   if (const Instant found = rate->found_full(); found != Instant{}) overrun.last_proved = found;
   overrun.own_loss = rate->own_loss();
   loss_ = meter_->review(std::exchange(tally_, {}), overrun, now, std::exchange(class_tallies_, {}));

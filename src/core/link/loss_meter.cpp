@@ -68,7 +68,7 @@ Duration LossFinding::idle_poll_gap() const {
   return grade > 0 && grade <= kWorstSlightGrade ? 5ms : 20ms;
 }
 
-LossFinding LossMeter::review(const LossTally& tally, const Overrun& overrun, Instant now,
+LossFinding LossMeter::review(const LossTally& tally, const SendersPart& overrun, Instant now,
                               const ClassTallies& classes) {
   add(tally, now);
   for (std::size_t index = 0; index < kTrafficClasses; ++index) classes_[index].add(classes[index]);
@@ -147,7 +147,7 @@ double LossMeter::unqueued_part() const {
 }
 
 // Of the losses of a link that the sender may be overrunning. Only slowing down tells whose they are.
-double LossMeter::own_part(const Overrun& overrun, Instant now) {
+double LossMeter::own_part(const SendersPart& overrun, Instant now) {
   const bool is_proved = finding_.is_full;
   const Duration to_examine = kRoundTripsToExamine * overrun.round_trip;
   if (to_examine > kLongestExamination && does_harm(sudden_.share(), overrun.round_trip))
@@ -170,7 +170,7 @@ double LossMeter::own_part(const Overrun& overrun, Instant now) {
   return std::min(1.0, own * all.sent / (all.lost + all.swallowed));
 }
 
-void LossMeter::charge(const Overrun& overrun, Instant now) {
+void LossMeter::charge(const SendersPart& overrun, Instant now) {
   const Instant last = std::max(overrun.last_suspected, overrun.last_proved);
   if (now > last_overrun_ + kWindow) overrun_since_ = last;
   last_overrun_ = std::max(last_overrun_, last);

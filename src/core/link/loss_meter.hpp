@@ -32,7 +32,7 @@ struct LossTally {
 };
 
 // What the rate controller knows of the sender's part in the loss.
-struct Overrun {
+struct SendersPart {
   Instant last_suspected = Instant::min();
   Instant last_proved = Instant::min();  // When slowing down last ended a loss or a queue.
   double own_loss = 0;                   // The share that slowing down did not cure.
@@ -53,7 +53,7 @@ struct LossFinding {
 class LossMeter {
  public:
   // Each worker calls it once every kReviewInterval.
-  LossFinding review(const LossTally& tally, const Overrun& overrun, Instant now,
+  LossFinding review(const LossTally& tally, const SendersPart& overrun, Instant now,
                      const ClassTallies& classes = {});
   // The losses so far had a cause that is no more, or that may not be the link. A grade stands.
   void forgive();
@@ -73,8 +73,8 @@ class LossMeter {
   double least_loss();
   bool has_lately_paused();
   double unqueued_part() const;
-  double own_part(const Overrun& overrun, Instant now);
-  void charge(const Overrun& overrun, Instant now);
+  double own_part(const SendersPart& overrun, Instant now);
+  void charge(const SendersPart& overrun, Instant now);
   bool has_clearly_stopped();
   bool is_pattern(Duration round_trip);
   void regrade(Duration round_trip, Instant now);
