@@ -6,10 +6,9 @@
 - **Fix.** When a trial's fallback is discarded, the router notes its time of birth beside the control socket. A copy is believed unless that note covers it. The systemd unit now keeps its runtime folder over a stop.
 - **Not chosen.** A mark for a clean stop misses a folder that is copied while the router runs. Trying one configuration and then the other accepts a withdrawn key for a while, and decides wrongly when the neighbours are down.
 - **Test.** `test_a_state_folder_that_is_moved_by_copying_keeps_its_undo`.
-- **Left.** A reboot empties `/run`. After one, a backup from a trial undoes that trial's very files, even if they have been confirmed since. The service can write nowhere else. Moving a host is the likelier of the two, and an undo is logged and raises an alert.
-  `test_a_backup_from_an_undo_overrides_no_confirmed_files_after_a_reboot` is expected to fail.
+- **Left.** A reboot empties `/run`. [A second note](bug-copied-folder-forgets-edit.md) has since mended that.
 
 A later independent model-run test found two more, with tests in `test_trials_and_restarts.py`:
 
 - A backup of hard links kept its times of birth, and brought a withdrawn key back. The note now counts for any folder, so for a snapshot too.
-- One bad line among those that name places hid the others, and a crashed router then stayed down. Each is now read alone, and where none gives the state folder, systemd's `STATE_DIRECTORY` does. Without systemd, a file that names none cannot lead to it.
+- One bad line among those that name places hid the others, and a crashed router then stayed down. Each is now read alone, and where none gives the state folder, systemd's `STATE_DIRECTORY` does.

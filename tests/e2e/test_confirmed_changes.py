@@ -9,6 +9,7 @@ import pytest
 
 from known_issues import expect_owed, known_issue
 from routers import wait_for
+from slow_disk import slow_disk
 
 
 def test_a_drain_and_a_cost_outlast_a_new_address_for_the_link(network):
@@ -47,25 +48,32 @@ def test_an_undrain_that_the_disk_refuses_is_not_confirmed_and_can_be_repeated(n
     assert not a.ask("status")["drained"]
 
 
-def test_a_drain_comes_back_from_a_disk_that_was_slow_at_the_start(network):
+@pytest.fixture
+def drained(network):
     a = network.add("a")
     a.state.mkdir()
     (a.state / "drained").touch()
-    os.mkfifo(a.state / "sequence")
-    a.start()
-    a.wait_for_log("the disk does not answer")
-    (a.state / "sequence").open("w").close()
-    wait_for(lambda: a.ask("status")["drained"], "the drain")
+    return a
 
 
-@known_issue("to wait for the disk, or to start drained, would take a router with a hung disk out of service")
-def test_a_drained_router_starts_drained_though_its_disk_is_slow(network):
-    a = network.add("a")
-    a.state.mkdir()
-    (a.state / "drained").touch()
-    os.mkfifo(a.state / "sequence")
-    a.start()
-    expect_owed(a.ask("status")["drained"], True, known=False)
+def test_a_drained_router_starts_drained_though_its_sequence_cannot_be_read(drained):
+    os.mkfifo(drained.state / "sequence")
+    drained.start()
+    assert drained.ask("status")["drained"]
+
+
+def test_a_drained_router_starts_drained_though_its_disk_is_slow(drained):
+    with slow_disk(drained, 2, drained.state, drained.state / "drained"):
+        assert drained.ask("status")["drained"]
+
+
+@known_issue("to wait for ever, or to start drained, would take a router with a hung disk out of service")
+def test_a_drained_router_starts_drained_though_its_disk_hangs(drained):
+    with slow_disk(drained, 600, drained.state, drained.state / "drained"):
+        drained.wait_for_log("the disk does not answer")
+        at_start = drained.ask("status")["drained"]
+    wait_for(lambda: drained.ask("status")["drained"], "the drain to come back with the disk")
+    expect_owed(at_start, True, known=False)
 
 
 def test_commands_that_waited_for_a_paused_router_apply_in_their_order(network):

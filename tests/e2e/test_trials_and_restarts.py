@@ -1,16 +1,14 @@
 """After a trial, a router starts with the last configuration that was confirmed."""
 import contextlib
 import os
-import pathlib
-import re
 import shutil
-import signal
 import time
 
 import pytest
 
 from known_issues import expect_owed, known_issue
 from routers import SECRET, wait_for
+from slow_disk import slow_disk
 from test_safe_changes import try_for, use_key
 from wired_hosts import Host
 
@@ -65,16 +63,9 @@ def test_a_start_waits_for_a_fallback_that_is_slow_to_read(a):
 def test_a_disk_that_hangs_delays_an_undo_but_not_the_start(a):
     try_for(600, a)
     a.kill()
-    a.launch(wrapper=["strace", "--daemonize", "--follow-forks", "--output=/dev/null", "--trace=%%stat",
-                      f"--trace-path={a.state / 'fallback.toml'}", "--inject=%%stat:delay_enter=600s"])
-    status = pathlib.Path(f"/proc/{a.process.pid}/status")
-    tracer = wait_for(lambda: int(re.search(r"TracerPid:\s*(\d+)", status.read_text())[1]), "strace")
-    try:
-        a.wait_until_answering()
+    with slow_disk(a, 600, a.state / "fallback.toml"):
         a.wait_for_log("does not answer")
         assert a.port(1)["cost"] == 20
-    finally:
-        os.kill(tracer, signal.SIGKILL)
     wait_for(lambda: a.port(1)["cost"] == 10, "the trial to be undone")
     wait_for((a.state / "undone").exists, "the undo to be stored")
 
@@ -136,17 +127,85 @@ def test_a_state_folder_that_is_moved_by_copying_keeps_its_undo(a, end_trial):
     assert a.port(1)["cost"] == 30
 
 
-@known_issue("it then looks the same as a folder that has been moved")
+def reboot(router):
+    router.kill()
+    for file in router.network.folder.glob("*.settled"):  # As when /run is emptied.
+        file.unlink()
+
+
+def test_an_edit_during_a_trial_stays_undone_in_a_state_folder_that_is_moved_by_copying(a):
+    try_for(600, a)
+    a.config["port"][0]["cost"] = 30
+    a.write()
+    a.write = lambda: None
+    for _ in range(2):
+        reboot(a)
+        move_by_copying(a.state)
+        a.start()
+        assert a.port(1)["cost"] == 10
+        wait_for((a.state / "undone").exists, "the trial to be marked as undone")
+
+
+@pytest.mark.parametrize("lost", [None, "cache"])
+def test_a_service_notes_its_trials_in_its_cache_folder_and_can_lose_that(a, lost):
+    cache = a.network.folder / "cache"
+    cache.mkdir()
+    service = {**os.environ, "CACHE_DIRECTORY": str(cache)}
+    a.kill()
+    a.config["port"][0]["cost"] = 10
+    a.start(env=service)
+    a.config["port"][0]["cost"] = 20
+    try_for(600, a)
+    backup = shutil.copytree(a.state, a.network.folder / "backup")
+    a.run("confirm")
+    if lost:
+        a.config["port"][0]["cost"] = 30
+        a.reload()
+        shutil.rmtree(cache)
+    reboot(a)
+    assert not list(a.network.folder.glob("*.trial"))
+    a.write = lambda: None
+    shutil.rmtree(a.state)
+    backup.rename(a.state)
+    a.start(env=service)
+    assert a.port(1)["cost"] == (30 if lost else 20)
+
+
 def test_a_backup_from_an_undo_overrides_no_confirmed_files_after_a_reboot(a):
     undo(a)
     backup = shutil.copytree(a.state, a.network.folder / "backup")
     a.write = lambda: None
     a.reload()
-    a.stop()
-    for file in a.network.folder.glob("*.settled"):  # As when /run is emptied.
-        file.unlink()
+    reboot(a)
     shutil.rmtree(a.state)
     shutil.copytree(backup, a.state)
+    a.start()
+    assert a.port(1)["cost"] == 20
+
+
+def test_a_backup_does_not_override_what_was_confirmed_while_the_state_folder_was_lost(a):
+    try_for(600, a)
+    a.kill()
+    backup = a.state.rename(a.network.folder / "backup")
+    a.start()
+    a.config["port"][0]["cost"] = 30
+    a.reload()
+    reboot(a)
+    shutil.rmtree(a.state, ignore_errors=True)
+    backup.rename(a.state)
+    a.start()
+    assert a.port(1)["cost"] == 30
+
+
+@known_issue("it then looks the same as a folder that has been moved to a new host")
+def test_a_backup_from_a_trial_overrides_no_confirmed_files_on_a_rebuilt_host(a):
+    try_for(600, a)
+    backup = shutil.copytree(a.state, a.network.folder / "backup")
+    a.run("confirm")
+    reboot(a)
+    a.file.with_name(f"{a.file.name}.trial").unlink()
+    shutil.rmtree(a.state)
+    backup.rename(a.state)
     a.start()
     expect_owed(a.port(1)["cost"], 20, known=10)
 
@@ -239,24 +298,31 @@ def test_a_slip_during_a_trial_does_not_hide_the_state_folder(network, slip):
     a.file.write_text(slip.format(a.file.read_text()))
     a.write = lambda: None
     a.kill()
+    a.file.with_name(f"{a.file.name}.trial").unlink()  # Or it would lead there.
     a.start(env=None if slip else {**os.environ, "STATE_DIRECTORY": str(state)})
     assert a.json("show", "config")["name"] == "a"
 
 
-@known_issue("without systemd, only the file says where the state folder is")
-def test_a_file_that_is_emptied_during_a_trial_does_not_keep_a_router_from_starting(network):
-    a = network.add("a", state_dir=str(network.folder / "elsewhere"))
+@pytest.mark.parametrize("state_dir", [None, "misspelt"], ids=["emptied", "names another folder"])
+def test_a_file_that_loses_its_state_folder_during_a_trial_is_undone_with_it(network, state_dir):
+    a = network.add("a", state_dir=str(network.folder / 'some "other" place'))
     a.start()
     a.config["name"] = "tried"
     try_for(600, a)
-    a.kill()
-    a.file.write_text("")
+    a.config["state_dir"] = state_dir
+    a.write() if state_dir else a.file.write_text("")
     a.write = lambda: None
-    a.launch()
-    wait_for(lambda: a.process.poll() is not None or a.log().count("started") == 2, "a start or an exit")
-    code = a.process.poll()
+    for _ in range(2):
+        reboot(a)
+        a.start()
+        assert a.json("show", "config")["name"] == "a"
+        wait_for(lambda: list(network.folder.glob("some*/undone")), "the trial to be marked as undone")
     a.kill()
-    expect_owed(code, None, known=2)
+    time.sleep(0.05)  # Files' times are coarse.
+    del a.write
+    a.config["state_dir"] = "new"
+    a.start()
+    assert a.json("show", "config")["name"] == "tried"
 
 
 def test_a_backup_of_hard_links_does_not_override_confirmed_files(a):

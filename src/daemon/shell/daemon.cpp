@@ -63,7 +63,7 @@ Start last_confirmed(const std::filesystem::path& file) {
     return {std::move(fallback->config), std::move(fallback->undone)};
   }
   if (const auto warning = exposed_keys(file, config)) spdlog::warn("{}", *warning);
-  std::future<bool> has_fallback = look_for_fallback(config.state_dir);
+  std::future<bool> has_fallback = look_for_fallback(file, config);
   if (has_fallback.wait_for(kSilenceOfAHungDisk) != std::future_status::ready) {
     spdlog::error("{} does not answer; starting from the configuration's files, until it says otherwise",
                   printable(config.state_dir.native()));
@@ -76,7 +76,9 @@ Start last_confirmed(const std::filesystem::path& file) {
 
 void serve(const DaemonProgram& program, const std::filesystem::path& config_file, Signals& signals) {
   auto [config, undone, has_fallback, tried_mtu] = last_confirmed(config_file);
-  Router router(config, program.wire(config, config_file), signals);
+  // Before the router, which draws the host's traffic. A disk that hangs is waited for only once.
+  StateFolder state(config.state_dir, has_fallback.valid() ? 0s : kSilenceOfAHungDisk);
+  Router router(config, program.wire(config, config_file), state, signals);
   // A ready-made device outlasts a trial, and gets the default MTU only as a change.
   if (tried_mtu) {
     router.set_device_mtu({.router = {.largest_packet = *tried_mtu}});

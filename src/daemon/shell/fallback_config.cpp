@@ -13,6 +13,7 @@
 #include "common/input/input_error.hpp"
 #include "common/input/toml.hpp"
 #include "daemon/config/places.hpp"
+#include "daemon/shell/trial_notes.hpp"
 
 namespace plantain {
 namespace {
@@ -96,29 +97,11 @@ std::string text_if_any(const fs::path& file) {
   return fs::exists(file) ? read_text_file(file, kMebibyte) : "";
 }
 
-// It says when the last fallback that was discarded had been made. Only something outside the state folder
-// can tell a backup from a folder that has been moved.
-fs::path settled_file(const RouterConfig& places) { return places.control_socket.native() + ".settled"; }
-
-bool is_settled(const RouterConfig& places, std::int64_t fallback_made) {
-  std::int64_t settled = 0;
-  return std::ifstream(settled_file(places)) >> settled && settled >= fallback_made;
-}
-
-void note_settled(const RouterConfig& places) try {
-  std::int64_t end = 0;
-  std::int64_t fallback_made = 0;
-  if (std::ifstream(places.state_dir / kDeadlineFile) >> end >> fallback_made &&
-      !is_settled(places, fallback_made))
-    write_text_file(settled_file(places), fmt::format("{}\n", fallback_made), Readers::kOwnerOnly);
-} catch (const std::system_error& error) {
-  spdlog::warn("an older backup of the state folder could undo this reload: {}", error.what());
-}
-
 // Of files that have the fingerprint `print`, unless they do not load. An edit during the trial is as
-// unconfirmed as the trial. A copy of the folder is believed only about the very files that it names.
-bool is_unconfirmed(const RouterConfig& places, const std::string& fallback_text,
-                    const std::optional<std::string>& print, const FileTimes& edited) {
+// unconfirmed as the trial. A copy that the notes do not know is believed only about the files that it names.
+bool is_unconfirmed(const fs::path& file, const RouterConfig& places, const std::string& fallback_text,
+                    const std::optional<std::string>& print) {
+  const FileTimes edited = last_edit(file, places.key_file);
   const fs::path& state_dir = places.state_dir;
   const FileTimes fallback = times_of(state_dir / kFallbackFile);
   const bool is_undone = fs::exists(state_dir / kUndoneFile);
@@ -132,24 +115,30 @@ bool is_unconfirmed(const RouterConfig& places, const std::string& fallback_text
   std::int64_t mark_made = 0;
   if (!(record >> end >> fallback_made >> mark_made))
     return is_undone ? is_marked : edited.written <= fallback.written || edited.written >= fallback.made;
-  if (is_settled(places, fallback_made)) return false;
+  const TrialNotes notes(file, places);
+  if (notes.is_settled(fallback_made)) return false;
   const bool is_copy = fallback_made != fallback.made && mark_made != times_of(mark).made;
   const bool was_tried = is_marked || (print && text_if_any(state_dir / kTriedFile).starts_with(*print));
-  if (is_copy) return was_tried || (!print && edited.written < end);
-  if (is_undone && print) return was_tried;
+  if (print && (is_undone || (is_copy && fallback_made != notes.open_trial()))) return was_tried;
   if (is_undone) end = std::min(end, times_of(mark).written);
-  return was_tried || edited.changed < end;  // An older file may have been put in place since.
+  // An older file may have been put in place since, unless the files were copied with the folder.
+  return was_tried || (is_copy ? edited.written : edited.changed) < end;
+}
+
+// For a file that does not lead to a fallback.
+fs::path noted_folder(const fs::path& file, const RouterConfig& places) {
+  fs::path folder = TrialNotes(file, places).folder_of_open_trial();
+  return !folder.empty() && has_fallback(folder) ? folder : "";
 }
 
 std::optional<FallbackStart> read_fallback(const fs::path& file, const RouterConfig& in_files) {
-  if (!has_fallback(in_files.state_dir)) return std::nullopt;
+  if (!has_fallback(in_files.state_dir)) return fallback_for_bad_files(file);
   const std::string text = read_text_file(in_files.state_dir / kFallbackFile, kMaxTomlBytes);
   const RouterConfig fallback = parse_fallback(text, in_files.state_dir / kFallbackFile);
   const std::string print = fingerprint(with_places_of(fallback, in_files));
-  if (is_unconfirmed(in_files, text, print, last_edit(file, in_files.key_file)) &&
-      print != fingerprint(fallback))
+  if (is_unconfirmed(file, in_files, text, print) && print != fingerprint(fallback))
     return FallbackStart{with_places_of(in_files, fallback), print};
-  discard_fallback(in_files);
+  discard_fallback(file, in_files);
   return std::nullopt;
 }
 
@@ -171,7 +160,8 @@ void require_room_for_fallback(const RouterConfig& known_good) {
     throw InputError(folder, "has no room for a trial's fallback");
 }
 
-std::string store_fallback(const RouterConfig& known_good, const RouterConfig& tried, Duration patience) {
+std::string store_fallback(const fs::path& file, const RouterConfig& known_good, const RouterConfig& tried,
+                           Duration patience) {
   const fs::path& folder = known_good.state_dir;
   const bool is_first = !has_fallback(folder);
   if (fs::create_directories(folder)) sync_folder(folder / "..");
@@ -180,17 +170,16 @@ std::string store_fallback(const RouterConfig& known_good, const RouterConfig& t
     if (const std::string text = with_checksum(text_with_keys(known_good));
         !holds(folder / kFallbackFile, text))
       write_text_file(folder / kFallbackFile, text, Readers::kOwnerOnly, Outlasts::kPowerCut);
-    // As after a step of the clock.
-    if (is_settled(known_good, times_of(folder / kFallbackFile).made)) fs::remove(settled_file(known_good));
+    const std::int64_t trial = times_of(folder / kFallbackFile).made;
+    TrialNotes(file, known_good).open(trial, folder);
     const auto deadline = std::chrono::system_clock::now().time_since_epoch() + patience;
     write_text_file(folder / kTriedFile, print + '\n', Readers::kOwnerOnly, Outlasts::kPowerCut);
     write_text_file(folder / kDeadlineFile,
-                    fmt::format("{} {} {}\n", deadline / 1ns, times_of(folder / kFallbackFile).made,
-                                times_of(folder / kTriedFile).made),
+                    fmt::format("{} {} {}\n", deadline / 1ns, trial, times_of(folder / kTriedFile).made),
                     Readers::kOwnerOnly, Outlasts::kPowerCut);
     if (fs::remove(folder / kUndoneFile)) sync_folder(folder);
   } catch (const std::exception&) {
-    if (is_first) discard_fallback(known_good);
+    if (is_first) discard_fallback(file, known_good);
     throw;
   }
   return print;
@@ -201,7 +190,7 @@ std::optional<std::string> unconfirmed_files(const fs::path& file) try {
   const fs::path stored = in_files.state_dir / kFallbackFile;
   const std::string text = read_text_file(stored, kMaxTomlBytes);
   std::string print = fingerprint(with_places_of(parse_fallback(text, stored), in_files));
-  if (!is_unconfirmed(in_files, text, print, last_edit(file, in_files.key_file))) return std::nullopt;
+  if (!is_unconfirmed(file, in_files, text, print)) return std::nullopt;
   return print;
 } catch (const std::exception&) {
   return std::nullopt;
@@ -218,10 +207,15 @@ void mark_undone(const fs::path& state_dir, const std::string& fingerprint) {
   write_text_file(state_dir / kUndoneFile, fingerprint + '\n', Readers::kOwnerOnly, Outlasts::kPowerCut);
 }
 
-void discard_fallback(const RouterConfig& places) {
+void discard_fallback(const fs::path& file, const RouterConfig& places) {
   const fs::path& state_dir = places.state_dir;
+  TrialNotes notes(file, places);
+  std::int64_t end = 0;
+  std::int64_t trial = 0;
+  // The folder may have been lost, and a backup of it come later.
+  if (!(std::ifstream(state_dir / kDeadlineFile) >> end >> trial)) trial = notes.open_trial();
+  notes.settle(trial);
   if (!has_fallback(state_dir)) return;
-  note_settled(places);
   for (const char* name : {kFallbackFile, kTriedFile, kUndoneFile, kDeadlineFile})
     fs::remove(state_dir / name);
   sync_folder(state_dir);
@@ -233,11 +227,12 @@ std::optional<FallbackStart> fallback_for_bad_files(const fs::path& file) try {
   // systemd names the folder too, and a file that was cut off may not.
   if (const char* folder = std::getenv("STATE_DIRECTORY"); folder != nullptr && !fs::exists(places.state_dir))
     places.state_dir = folder;
-  if (!has_fallback(places.state_dir)) return std::nullopt;
+  if (!has_fallback(places.state_dir)) places.state_dir = noted_folder(file, places);
+  if (places.state_dir.empty()) return std::nullopt;
   const std::string text = read_text_file(places.state_dir / kFallbackFile, kMaxTomlBytes);
   RouterConfig fallback = parse_fallback(text, places.state_dir / kFallbackFile);
   if (places.control_socket.empty()) places.control_socket = fallback.control_socket;
-  if (!is_unconfirmed(places, text, std::nullopt, last_edit(file, places.key_file))) return std::nullopt;
+  if (!is_unconfirmed(file, places, text, std::nullopt)) return std::nullopt;
   fallback.state_dir = places.state_dir;
   fallback.control_socket = places.control_socket;
   const fs::path undone = places.state_dir / kUndoneFile;
@@ -247,8 +242,10 @@ std::optional<FallbackStart> fallback_for_bad_files(const fs::path& file) try {
   return std::nullopt;  // The files' own fault is the one to tell of.
 }
 
-std::future<bool> look_for_fallback(const fs::path& state_dir) {
-  std::packaged_task<bool()> look([state_dir] { return has_fallback(state_dir); });
+std::future<bool> look_for_fallback(const fs::path& file, const RouterConfig& in_files) {
+  const RouterConfig places{.state_dir = in_files.state_dir, .control_socket = in_files.control_socket};
+  std::packaged_task<bool()> look(
+      [file, places] { return has_fallback(places.state_dir) || !noted_folder(file, places).empty(); });
   std::future<bool> answer = look.get_future();
   std::thread(std::move(look)).detach();
   return answer;

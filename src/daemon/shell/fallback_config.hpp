@@ -14,23 +14,24 @@ namespace plantain {
 void require_room_for_fallback(const RouterConfig& known_good);
 // From now on the router starts from `known_good`, unless its files are edited after `patience`. Returns the
 // fingerprint of `tried`.
-std::string store_fallback(const RouterConfig& known_good, const RouterConfig& tried, Duration patience);
+std::string store_fallback(const std::filesystem::path& file, const RouterConfig& known_good,
+                           const RouterConfig& tried, Duration patience);
 // Their fingerprint, if they load and have not been edited since the trial's deadline.
 std::optional<std::string> unconfirmed_files(const std::filesystem::path& file);
 // From now on it does so only while its files have this fingerprint, or that which was tried.
 void mark_undone(const std::filesystem::path& state_dir, const std::string& fingerprint);
-void discard_fallback(const RouterConfig& places);
+void discard_fallback(const std::filesystem::path& file, const RouterConfig& places);
 
 struct FallbackStart {
   RouterConfig config;
   std::string undone;  // The fingerprint of the files.
 };
 
-// If `file` or its keys do not load, and were edited during a trial.
+// If `file` or its keys do not load, or name another state folder, and were edited during a trial.
 std::optional<FallbackStart> fallback_for_bad_files(const std::filesystem::path& file);
 
 // It is ready once the disk has said whether there is a fallback. Dropping it does not wait.
-std::future<bool> look_for_fallback(const std::filesystem::path& state_dir);
+std::future<bool> look_for_fallback(const std::filesystem::path& file, const RouterConfig& in_files);
 
 // What a router should start from in place of `in_files`, which is what `file` says. It logs a failure.
 std::optional<FallbackStart> fallback_at_start(const std::filesystem::path& file,

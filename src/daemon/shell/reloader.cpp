@@ -147,7 +147,7 @@ void Reloader::apply(RouterConfig edited, std::optional<Duration> patience) {
       undoer_ = std::jthread([this](const std::stop_token& stop) { undo_when_due(stop); });
     const RouterConfig known_good = trial_ ? trial_->loaded_before : loaded_;
     lock.unlock();
-    tried = store_fallback(known_good, edited, *patience);
+    tried = store_fallback(file_, known_good, edited, *patience);
     unstored_ = nullptr;
     lock.lock();
   } else if (trial_) {
@@ -205,7 +205,7 @@ json Reloader::keep_trial() {
 }
 
 void Reloader::forget_fallback(std::string_view done) try {
-  store_or_retry([this] { discard_fallback(places_); });
+  store_or_retry([this] { discard_fallback(file_, places_); });
 } catch (const std::exception& error) {
   const std::string trouble =
       fmt::format("{}, but a restart may undo that ({}); the router keeps trying to store it", done,

@@ -86,7 +86,7 @@ RouterSettings with_drains(RouterSettings settings, const std::set<Drain>& drain
 
 }  // namespace
 
-Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signals)
+Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& folder, Signals& signals)
     : signals_(signals),
       path_settings_(config.paths),
       listen_(config.listen),
@@ -94,7 +94,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, Signals& signal
       sockets_(open_underlay(config, wiring), config.router.ports),
       customers_(config),
       data_(data_plane_settings(config, customers_, underlay_), wiring.rewire_worker),
-      state_(config.state_dir),
+      state_(folder),
       recorder_(config.router.id, plane_, data_, now_),
       on_event_(wiring.on_event),
       on_turn_end_(wiring.on_turn_end),

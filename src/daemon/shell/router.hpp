@@ -32,7 +32,7 @@ class IgpAgent;
 
 class Router final : private ControlShell {
  public:
-  Router(const RouterConfig& config, const Wiring& wiring, Signals& signals);
+  Router(const RouterConfig& config, const Wiring& wiring, StateFolder& folder, Signals& signals);
   ~Router() override;
 
   // Returns once a signal has stopped the router. The callback may not block.
@@ -118,7 +118,7 @@ class Router final : private ControlShell {
   CustomerSide customers_;
   DataPlane data_;
   Prober prober_{data_};
-  StateFolder state_;
+  StateFolder& state_;
   Recorder recorder_;
   StandbyWatch standby_{data_};
   PolicyLog policy_log_;

@@ -67,12 +67,17 @@ struct StateFolder::Disk {
     return file.parent_path() / fmt::format("drained-port-{}", raw(drain));
   }
 
+  // By one listing, since a slow disk may be slow for each name.
   std::set<Drain> read_drains() const {
-    std::set<Drain> drains;
+    std::set<std::filesystem::path> present;
     std::error_code shown_by_read;
+    for (std::filesystem::directory_iterator entry(file.parent_path(), shown_by_read); entry != end(entry);
+         entry.increment(shown_by_read))
+      present.insert(entry->path());
+    std::set<Drain> drains;
     for (std::size_t slot = 0; slot <= raw(Drain::kPrefixes); ++slot) {
-      const auto drain = static_cast<Drain>(slot);
-      if (std::filesystem::exists(drain_file(drain), shown_by_read)) drains.insert(drain);
+      if (const auto drain = static_cast<Drain>(slot); present.contains(drain_file(drain)))
+        drains.insert(drain);
     }
     return drains;
   }
@@ -131,24 +136,31 @@ struct StateFolder::Disk {
   std::atomic<bool> needs_retry = false;
 };
 
-StateFolder::StateFolder(const std::filesystem::path& folder)
+StateFolder::StateFolder(const std::filesystem::path& folder, Duration patience)
     : disk_(std::make_shared<Disk>()), thread_([] { set_up_thread("state"); }) {
   disk_->file = folder / "sequence";
-  auto answer = std::make_shared<std::promise<Contents>>();
-  unread_ = answer->get_future();
-  thread_.post([disk = disk_, answer] { answer->set_value({disk->read(), disk->read_drains()}); });
-  if (unread_.wait_for(1s) == std::future_status::ready) {
-    const Contents contents = unread_.get();
-    reservation_at_start_ = contents.reservation;
-    adopt(contents.drains);
+  auto drains = std::make_shared<std::promise<std::set<Drain>>>();
+  auto sequence = std::make_shared<std::promise<Sequence>>();
+  unread_ = drains->get_future();
+  std::future<Sequence> reservation = sequence->get_future();
+  thread_.post([disk = disk_, drains, sequence] {
+    drains->set_value(disk->read_drains());
+    sequence->set_value(disk->read());
+  });
+  unread_.wait_for(patience);
+  if (reservation.wait_for(1s) == std::future_status::ready) {
+    reservation_at_start_ = reservation.get();
   } else {
     disk_->complain("read", "the disk does not answer");
   }
+  adopt_what_was_read();
 }
 
 StateFolder::~StateFolder() { retry_drains(); }
 
-std::set<Drain> StateFolder::adopt(std::set<Drain> drains) {
+std::set<Drain> StateFolder::adopt_what_was_read() {
+  if (!unread_.valid() || unread_.wait_for(0s) != std::future_status::ready) return {};
+  std::set<Drain> drains = unread_.get();
   std::erase_if(drains, [this](Drain drain) { return !is_drained_.emplace(drain, true).second; });
   return drains;
 }
@@ -178,8 +190,7 @@ std::set<Drain> StateFolder::advance(Instant now) {
   if (now < next_retry_) return {};
   next_retry_ = now + kRetryInterval;
   retry_drains();
-  if (!unread_.valid() || unread_.wait_for(0s) != std::future_status::ready) return {};
-  return adopt(unread_.get().drains);
+  return adopt_what_was_read();
 }
 
 void StateFolder::store_reservation(Sequence limit) {

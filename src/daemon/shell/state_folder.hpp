@@ -23,8 +23,9 @@ class StateFolder {
   // Why it could not be stored, if so.
   using Outcome = std::shared_future<std::optional<std::string>>;
 
-  // Reads the folder, but waits only a second for the disk.
-  explicit StateFolder(const std::filesystem::path& folder);
+  // Reads the folder. It waits `patience` for the drains, and a second more for the sequence, which a router
+  // can do without.
+  StateFolder(const std::filesystem::path& folder, Duration patience);
   ~StateFolder();
 
   Sequence reservation_at_start() const { return reservation_at_start_; }
@@ -40,19 +41,15 @@ class StateFolder {
 
  private:
   struct Disk;
-  struct Contents {
-    Sequence reservation;
-    std::set<Drain> drains;
-  };
 
-  // Returns those that nobody has changed since the start.
-  std::set<Drain> adopt(std::set<Drain> drains);
+  // Returns the drains that nobody has changed since the start.
+  std::set<Drain> adopt_what_was_read();
   void retry_drains();
 
   std::shared_ptr<Disk> disk_;  // Shared, since a stuck thread may outlive this object.
   BackgroundThread thread_;
   Sequence reservation_at_start_{};
-  std::future<Contents> unread_;
+  std::future<std::set<Drain>> unread_;
   std::map<Drain, bool> is_drained_;
   Instant next_retry_{};
 };

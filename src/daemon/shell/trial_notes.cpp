@@ -1,0 +1,64 @@
+#include "daemon/shell/trial_notes.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "common/input/text_file.hpp"
+
+namespace plantain {
+
+namespace fs = std::filesystem;
+
+TrialNotes::TrialNotes(const fs::path& file, const RouterConfig& places) {
+  const char* cache = std::getenv("CACHE_DIRECTORY");
+  files_.emplace_back((cache != nullptr ? cache / file.filename() : file).native() + ".trial");
+  if (!places.control_socket.empty()) files_.emplace_back(places.control_socket.native() + ".settled");
+  for (const fs::path& note : files_) {
+    std::int64_t settled = 0;
+    std::int64_t open = 0;
+    fs::path folder;
+    if (!(std::ifstream(note) >> settled >> open >> folder)) continue;
+    settled_ = std::max(settled_, settled);
+    if (open <= open_) continue;
+    open_ = open;
+    folder_ = folder;
+  }
+  if (is_settled(open_)) close();
+}
+
+void TrialNotes::open(std::int64_t trial, const fs::path& state_dir) {
+  settled_ = std::min(settled_, trial - 1);  // The clock may have been set back.
+  open_ = trial;
+  folder_ = state_dir;
+  write();
+}
+
+void TrialNotes::settle(std::int64_t trial) {
+  if (is_settled(trial)) return;
+  settled_ = std::max(trial, open_);
+  close();
+  write();
+}
+
+void TrialNotes::close() {
+  open_ = 0;
+  folder_.clear();
+}
+
+void TrialNotes::write() const {
+  std::ostringstream text;
+  text << settled_ << ' ' << open_ << ' ' << folder_ << '\n';
+  for (const fs::path& note : files_) {
+    try {
+      write_text_file(note, text.str(), Readers::kOwnerOnly, Outlasts::kPowerCut);
+    } catch (const std::system_error& error) {
+      std::error_code unusable;
+      fs::remove(note, unusable);  // It is out of date, and a full disk still allows this.
+      spdlog::warn("a restart may take a backup of the state folder for a moved one: {}", error.what());
+    }
+  }
+}
+
+}  // namespace plantain

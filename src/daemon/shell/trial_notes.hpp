@@ -1,0 +1,38 @@
+// What a router notes of its trials outside the state folder. Nothing inside tells a restored backup from a
+// folder that has been moved, or leads to the folder if the configuration no longer does.
+//
+// One note lies beside the configuration, or in systemd's cache folder, and outlasts a reboot. Another lies
+// beside the control socket, which can always be written, and which a snapshot of the disk leaves alone. A
+// trial is known by the time at which its fallback was made.
+#pragma once
+
+#include "daemon/config/router_config.hpp"
+
+namespace plantain {
+
+class TrialNotes {
+ public:
+  // Reads them. `file` is the configuration.
+  TrialNotes(const std::filesystem::path& file, const RouterConfig& places);
+
+  // It was confirmed, or later files were.
+  bool is_settled(std::int64_t trial) const { return trial <= settled_; }
+  // The one that is still on, or whose undo stands, and its state folder. Zero and empty if none is known.
+  std::int64_t open_trial() const { return open_; }
+  const std::filesystem::path& folder_of_open_trial() const { return folder_; }
+
+  // Both log a failure.
+  void open(std::int64_t trial, const std::filesystem::path& state_dir);
+  void settle(std::int64_t trial);
+
+ private:
+  void close();
+  void write() const;
+
+  std::vector<std::filesystem::path> files_;
+  std::int64_t settled_ = 0;
+  std::int64_t open_ = 0;
+  std::filesystem::path folder_;
+};
+
+}  // namespace plantain
