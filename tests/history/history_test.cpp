@@ -1,7 +1,6 @@
 #include "daemon/history/history.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "core/wire/down_links.hpp"
 #include "core/wire/load_report.hpp"
@@ -71,7 +70,7 @@ struct Past : testing::Test {
               [](Address end) { return end == kYork ? "Fibre" : ""; }};
 };
 
-TEST_F(Past, StillMissesARouterThatIsCutOffOnlyBetweenTwoComparisons) {
+TEST_F(Past, TellsOfARouterThatIsCutOffOnlyBetweenTwoComparisons) {
   const auto lines_after_a_cut_of = [&](Duration time) {
     reach({2, 3});
     history.advance(now += 1s);
@@ -82,8 +81,15 @@ TEST_F(Past, StillMissesARouterThatIsCutOffOnlyBetweenTwoComparisons) {
     return lines();
   };
   EXPECT_EQ(lines_after_a_cut_of(300ms).size(), 2U);
-  const std::vector<std::string> of_short_cut = lines_after_a_cut_of(50ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(of_short_cut.size(), 2U), "of_short_cut");
+  EXPECT_EQ(lines_after_a_cut_of(50ms).size(), 2U);
+}
+
+TEST_F(Past, EachChangeOfReachWithinOneTurnIsHandedToTheLogOnce) {
+  for (const bool is_cut : {true, false, true}) is_cut ? reach({2}) : reach({2, 3});
+  std::vector<bool> reachable;
+  for (const ReachNews& news : history.advance(now += 1s)) reachable.push_back(news.is_reachable);
+  EXPECT_THAT(reachable, ElementsAre(false, true, false));
+  EXPECT_THAT(history.advance(now += 1s), IsEmpty());
 }
 
 TEST_F(Past, TheLastEventIsAmongThoseTakenThoughNewsOfPrefixesIsAddedAfterIt) {

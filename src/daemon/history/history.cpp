@@ -19,7 +19,7 @@ constexpr std::uint64_t kLeastStepToNewLife = 1 << 19;
 // A change that no route has followed by then is hidden by a worse one.
 constexpr Duration kLongestInstall = 2s;
 constexpr Duration kAftermath = 1s;
-// Comparing takes time in proportion to the network.
+// Routers that are lost or regained within this time make one event.
 constexpr Duration kComparisonInterval = 200ms;
 
 Cost cost_in(const Graph& graph, Address link) {
@@ -176,7 +176,11 @@ void History::read_load(const Advert& advert, const Database& database, Instant 
 }
 
 void History::note_table(const ForwardingTable& table, const Graph& installed, Instant now) {
-  if (std::exchange(routes_, table.routes) != table.routes) routes_changed_ = now;
+  if (routes_ != table.routes) {
+    if (routes_changed_ != kNever && hides_a_change(*table.routes)) compare_reach();
+    routes_ = table.routes;
+    routes_changed_ = now;
+  }
   if (std::exchange(prefix_table_, table.prefixes) != table.prefixes) prefixes_.note_installed(now);
   note_installed(installed, now);
 }
@@ -210,15 +214,26 @@ std::vector<ReachNews> History::advance(Instant now) {
     events_.push_back(event);
     ++added_;
   }
-  if (routes_changed_ == kNever || now < next_comparison_) return {};
-  next_comparison_ = now + kComparisonInterval;
-  std::vector<ReachNews> found = compare_reach();
-  for (const ReachNews& news : found) add(news, routes_changed_);
-  routes_changed_ = kNever;
-  return found;
+  if (routes_changed_ != kNever && now >= next_comparison_) {
+    next_comparison_ = now + kComparisonInterval;
+    compare_reach();
+  }
+  return std::exchange(untold_, {});
 }
 
-std::vector<ReachNews> History::compare_reach() {
+// Whether a router has been lost or regained since the last comparison, and `next` takes that back.
+bool History::hides_a_change(const RouteTable& next) const {
+  for (std::size_t id = 0; id < reach_.size(); ++id) {
+    const auto router = static_cast<RouterId>(id);
+    const bool was_reachable = reach_[id] == Reach::kReached;
+    if (reach_[id] != Reach::kNotYet && reaches(*routes_, router) != was_reachable &&
+        reaches(next, router) == was_reachable)
+      return true;
+  }
+  return false;
+}
+
+void History::compare_reach() {
   std::vector<ReachNews> found{{.is_reachable = false}, {.is_reachable = true}};
   reach_.resize(std::max(reach_.size(), routes_->size()));
   for (std::size_t id = 0; id < reach_.size(); ++id) {
@@ -231,8 +246,12 @@ std::vector<ReachNews> History::compare_reach() {
     if (news.count < news.first.size()) news.first[news.count] = static_cast<RouterId>(id);
     ++news.count;
   }
-  std::erase_if(found, [](const ReachNews& news) { return news.count == 0; });
-  return found;
+  for (const ReachNews& news : found) {
+    if (news.count == 0) continue;
+    add(news, routes_changed_);
+    untold_.push_back(news);
+  }
+  routes_changed_ = kNever;
 }
 
 std::vector<NetworkEvent> History::since(Instant time, std::size_t most) const {

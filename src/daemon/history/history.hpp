@@ -67,7 +67,8 @@ class History {
   void read_link(const std::optional<AdvertLink>& was, const std::optional<AdvertLink>& is,
                  const Source& source);
   void read_load(const Advert& advert, const Database& database, Instant now);
-  std::vector<ReachNews> compare_reach();
+  bool hides_a_change(const RouteTable& next) const;
+  void compare_reach();
 
   RouterId self_;
   boost::circular_buffer<NetworkEvent> events_{kMostEvents};
@@ -83,6 +84,7 @@ class History {
   std::shared_ptr<const RouteTable> routes_;
   Instant routes_changed_ = kNever;  // Since they were last compared.
   Instant next_comparison_{};
+  std::vector<ReachNews> untold_;  // By advance().
   enum class Reach : std::uint8_t { kNotYet, kReached, kLost };
   std::vector<Reach> reach_;                    // By router id.
   absl::btree_map<RouterId, Instant> returns_;  // The latest, from a restart or a partition.
