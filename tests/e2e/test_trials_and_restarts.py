@@ -424,6 +424,29 @@ def test_an_undo_outlasts_an_upgrade_from_0_9_0_and_the_way_back(network, releas
         a.kill()
 
 
+@pytest.mark.root
+@pytest.mark.parametrize("mtu", [None, 1500, 9216])
+def test_an_undo_beside_an_igp_outlasts_an_upgrade_from_0_9_0_and_the_way_back(network, released, mtu):
+    igp = {"protocol": "ospf", "markers": "10.255.0.0/16", "frr_sockets": str(network.folder)}
+    a = network.add("a", listen="0.0.0.0:7000", prefixes=[], access={"mtu_bytes": mtu} if mtu else {}, igp=igp)
+    host = Host(network)
+    for first, second in (released("0.9.0"), None), (None, released("0.9.0")):
+        shutil.rmtree(a.state, ignore_errors=True)
+        a.config["name"] = "a"
+        a.bin_dir = first
+        a.start(wrapper=host.wrapper)
+        confirmed = a.json("show", "config")
+        a.config["name"] = "tried"
+        undo(a)
+        a.stop()
+        a.bin_dir = second
+        a.start(wrapper=host.wrapper)
+        found = a.json("show", "config")
+        assert found["name"] == "a"
+        assert found["access"].get("mtu_bytes", 1500) == confirmed["access"].get("mtu_bytes", 1500)
+        a.kill()
+
+
 def test_new_rights_on_the_fallback_do_not_make_it_a_backup(a):
     try_for(600, a)
     a.config["port"][0]["cost"] = 25

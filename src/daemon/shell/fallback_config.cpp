@@ -67,7 +67,24 @@ std::string hash_of(std::string_view text) {
   return fmt::format("{:02x}", fmt::join(hash, ""));
 }
 
-std::string fingerprint(const RouterConfig& config) { return hash_of(text_with_keys(config)); }
+bool states_mtu(const fs::path& file) try {
+  const auto access = read_toml_file(file).member("access");
+  return access && access->member("mtu_bytes");
+} catch (const InputError&) {
+  return false;
+}
+
+// Of what `file` says. It must equal that of 0.9.0, whose default MTU is kCustomerMtu even with [igp], and is
+// never written out.
+std::string fingerprint(const fs::path& file, RouterConfig config) {
+  if (config.igp && !states_mtu(file)) config.router.largest_packet = kCustomerMtu;
+  std::string text = text_with_keys(config);
+  if (config.igp && config.router.largest_packet == kCustomerMtu) {
+    const std::string line = fmt::format("\nmtu_bytes = {}", kCustomerMtu);
+    text.erase(text.find(line, text.find("\n[access]\n")), line.size());
+  }
+  return hash_of(text);
+}
 
 // It comes first, since a configuration that has lost its end may still load.
 std::string with_checksum(std::string_view text) {
@@ -78,7 +95,9 @@ RouterConfig parse_fallback(const std::string& text, const fs::path& file) {
   if (text.starts_with(kChecksumLead) &&
       text != with_checksum(std::string_view(text).substr(text.find('\n') + 1)))
     throw InputError(file, "is damaged");
-  return parse_config(text, file);
+  RouterConfig fallback = parse_config(text, file);
+  if (fallback.igp && !states_mtu(file)) fallback.router.largest_packet = kCustomerMtu;  // 0.9.0 wrote it.
+  return fallback;
 }
 
 // A folder that cannot be looked into holds none that a restart would find.
@@ -135,8 +154,9 @@ std::optional<FallbackStart> read_fallback(const fs::path& file, const RouterCon
   if (!has_fallback(in_files.state_dir)) return fallback_for_bad_files(file);
   const std::string text = read_text_file(in_files.state_dir / kFallbackFile, kMaxTomlBytes);
   const RouterConfig fallback = parse_fallback(text, in_files.state_dir / kFallbackFile);
-  const std::string print = fingerprint(with_places_of(fallback, in_files));
-  if (is_unconfirmed(file, in_files, text, print) && print != fingerprint(fallback))
+  const RouterConfig to_compare = with_places_of(fallback, in_files);
+  const std::string print = fingerprint(file, to_compare);
+  if (is_unconfirmed(file, in_files, text, print) && text_with_keys(to_compare) != text_with_keys(fallback))
     return FallbackStart{with_places_of(in_files, fallback), print};
   discard_fallback(file, in_files);
   return std::nullopt;
@@ -165,7 +185,7 @@ std::string store_fallback(const fs::path& file, const RouterConfig& known_good,
   const fs::path& folder = known_good.state_dir;
   const bool is_first = !has_fallback(folder);
   if (fs::create_directories(folder)) sync_folder(folder / "..");
-  std::string print = fingerprint(with_places_of(known_good, tried));
+  std::string print = fingerprint(file, with_places_of(known_good, tried));
   try {
     if (const std::string text = with_checksum(text_with_keys(known_good));
         !holds(folder / kFallbackFile, text))
@@ -189,7 +209,7 @@ std::optional<std::string> unconfirmed_files(const fs::path& file) try {
   const RouterConfig in_files = load_config(file);
   const fs::path stored = in_files.state_dir / kFallbackFile;
   const std::string text = read_text_file(stored, kMaxTomlBytes);
-  std::string print = fingerprint(with_places_of(parse_fallback(text, stored), in_files));
+  std::string print = fingerprint(file, with_places_of(parse_fallback(text, stored), in_files));
   if (!is_unconfirmed(file, in_files, text, print)) return std::nullopt;
   return print;
 } catch (const std::exception&) {
