@@ -1,5 +1,6 @@
 #include "core/paths/shared_risk.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/paths/path_planner.hpp"
@@ -85,6 +86,26 @@ TEST(SharedRisk, AWholePlanIsBoundedAmongThousandsOfRouters) {
   EXPECT_LT(work_of_a_source(to_graph(as_tunnels(map, 0.1, random)), random), 4'000'000U);
   EXPECT_LT(work_of_a_source(partly_upgraded(with_scattered_risks(map, 64, 2, random), 0.15, random), random),
             12'000'000U);
+}
+
+// A planner with only that egress to plan has its whole allowance for it, and shows that a better pair
+// exists.
+TEST(SharedRisk, StillGivesUpAmongScatteredGroupsInALargeNetwork) {
+  Random random(1);
+  const Graph graph =
+      to_graph(with_scattered_risks(load_topology(PLANTAIN_TOPOLOGIES "/corvel-x10.json"), 64, 2, random));
+  const auto shared_by = [&](PathPlanner& planner, NodeIndex egress) {
+    const PathPlan plan = planner.plan(egress, kMostEffort, Separation::kThorough);
+    return shared_risks(*graph.shape, plan.paths.at(0), plan.paths.at(1)).size();
+  };
+  PathPlanner of_all(graph, 0, {.max_paths = 2});
+  std::size_t needless = 0;
+  for (NodeIndex egress = 1; egress < graph.modes.size() && needless == 0; ++egress) {
+    const std::size_t shared = shared_by(of_all, egress);
+    PathPlanner of_one(graph, 0, {.max_paths = 2});
+    if (shared > 0) needless = shared - std::min(shared, shared_by(of_one, egress));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(needless, 0U), "needless");
 }
 
 }  // namespace
