@@ -428,7 +428,8 @@ def test_an_undo_outlasts_an_upgrade_from_0_9_0_and_the_way_back(network, releas
 @pytest.mark.parametrize("mtu", [None, 1500, 9216])
 def test_an_undo_beside_an_igp_outlasts_an_upgrade_from_0_9_0_and_the_way_back(network, released, mtu):
     igp = {"protocol": "ospf", "markers": "10.255.0.0/16", "frr_sockets": str(network.folder)}
-    a = network.add("a", listen="0.0.0.0:7000", prefixes=[], access={"mtu_bytes": mtu} if mtu else {}, igp=igp)
+    a = network.add("a", listen="0.0.0.0:7000", prefixes=[], igp=igp,
+                    access={"mtu_bytes": mtu} if mtu else {})
     host = Host(network)
     for first, second in (released("0.9.0"), None), (None, released("0.9.0")):
         shutil.rmtree(a.state, ignore_errors=True)
