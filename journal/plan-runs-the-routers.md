@@ -19,3 +19,5 @@ The model now plans pairs too, so `--each-failure` there had tried 403 failures 
 **A wrong guess.** The test first asked for 1.5 points in every network, and 16 of 300 missed that, by up to 6. In most of them the simulated routers' own loss moved by as much from one second to the next. The plan now gives the median state of balancing that does not rest, and says so. The test bounds the mean and the worst error.
 
 **Capacity.** At 95% of the planned figure routers lost over 0.5%, or at 115% nothing, in 37 of 40 networks before, and in 2 now (5 of 150).
+
+**Later.** Of 200 networks, ten were off by over 1.5 points, and by 5.6 at worst. In nine of them the routers lost more than planned, though the plan's balancing had come to rest. That was not traced. `test_no_plan_is_off_by_over_one_and_a_half_points` is expected to fail.

@@ -5,6 +5,7 @@ import random
 
 import pytest
 
+from known_issues import expect_owed, known_issue
 from simulated import loss_from
 
 SEEDS = range(int(os.environ.get("PLANNED_NETWORKS", 40)))
@@ -84,12 +85,23 @@ def test_routers_carry_the_planned_capacity_and_little_more(networks):
     assert len(missed) <= 0.125 * len(SEEDS) and max(below) < 0.05
 
 
+def error_without_a_link(network):
+    mbps = network.draw.uniform(0.5, 1.2) * capacity_of(network)
+    lost = network.lost_by_routers(mbps, ['do = "link_down", link = ["b", "c"]'])
+    return abs(network.plan(mbps, "--without", "b,c")["lost_mbps"] / mbps - lost)
+
+
 def test_routers_lose_what_is_planned_without_a_link(networks):
-    errors = []
-    for network in networks:
-        mbps = network.draw.uniform(0.5, 1.2) * capacity_of(network)
-        lost = network.lost_by_routers(mbps, ['do = "link_down", link = ["b", "c"]'])
-        errors.append(abs(network.plan(mbps, "--without", "b,c")["lost_mbps"] / mbps - lost))
+    errors = [error_without_a_link(network) for network in networks]
     missed = [seed for seed in SEEDS if errors[seed] > 0.015]
     print(f"missed {missed}; mean error {sum(errors) / len(errors):.2%}, worst {max(errors):.1%}")
     assert sum(errors) / len(errors) < 0.007 and max(errors) < 0.08
+
+
+# The worst five of the first 200.
+@known_issue("on full links the routers lose a few points more or less than their model")
+def test_no_plan_is_off_by_over_one_and_a_half_points(plantain, simulate, tmp_path):
+    worst = max(error_without_a_link(Drawn(seed, plantain, simulate, tmp_path))
+                for seed in (21, 78, 96, 164, 185))
+    assert worst < 0.08
+    expect_owed(worst <= 0.015, True, known=False)
