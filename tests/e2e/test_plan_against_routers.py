@@ -99,7 +99,7 @@ def test_routers_lose_what_is_planned_without_a_link(networks):
 
 
 # The worst five of the first 200.
-@known_issue("on full links the routers lose a few points more or less than their model")
+@known_issue("on full links shares keep moving, and the plan leaves out acknowledgements")
 def test_no_plan_is_off_by_over_one_and_a_half_points(plantain, simulate, tmp_path):
     worst = max(error_without_a_link(Drawn(seed, plantain, simulate, tmp_path))
                 for seed in (21, 78, 96, 164, 185))
