@@ -130,6 +130,7 @@ def test_the_fastest_path_follows_the_delay_of_distant_links_but_not_their_jitte
     a.config["class"] = [FASTEST]
     if is_old:
         b.bin_dir = released("0.8.0")
+        dear.keeps_order = True  # That release takes reordering for loss.
     network.start()
     traffic = MarkedTraffic(a, c)
     wait_for(lambda: ports_of(flow(a, c)) == [1, 3] and not unmet(a), "delays to be known")
