@@ -18,8 +18,7 @@ DRAWN_WITH_TRANSFERS = 31
 SAVED = 307
 IMPAIRMENTS = 1
 
-ONLY_SOMETIMES = re.compile(r"(recovery|spreading) violated \d+ times"
-                            r"|\d+ packets were downgraded .* stable network")
+ONLY_SOMETIMES = re.compile(r"(recovery|spreading) violated \d+ times")
 
 
 class KnownFailure(Exception):

@@ -178,8 +178,9 @@ TEST(Shedding, TakesNeitherARepairNorAGrownDelayForABacklog) {
 }
 
 // Both ends are offered 80 Mbit/s, get a core only every 200 ms on average, and then read `most_read`
-// datagrams. From the second round on, their control threads state the most lateness that there is.
-void overload_both(TwoEnds& pair, std::size_t most_read, Duration time) {
+// datagrams. From the second round on, their control threads state `lateness`. A router states
+// twice its workers' longest pause of late.
+void overload_both(TwoEnds& pair, std::size_t most_read, Duration time, Duration lateness = 1600ms) {
   for (TwoEnds::End& end : pair.ends) {
     end.longest_pause = 400ms;
     end.most_read = most_read;
@@ -191,7 +192,7 @@ void overload_both(TwoEnds& pair, std::size_t most_read, Duration time) {
     for (TwoEnds::End& end : pair.ends) {
       end.links.note_behind();
       end.links.note_overflow();
-      if (std::exchange(end.terms.silence.lateness, 1600ms) == 0ns) end.install();
+      if (std::exchange(end.terms.silence.lateness, lateness) == 0ns) end.install();
     }
   });
 }
@@ -202,7 +203,7 @@ TEST(OverloadAtBothEnds, WithdrawsNoSoundLink) {
   for (std::uint64_t seed = 1; seed <= 20 && withdrawals == 0; ++seed) {
     TwoEnds pair(seed);
     pair.offer(5, 1s);
-    overload_both(pair, 100, 5s);
+    overload_both(pair, 100, 5s, 400ms);
     for (const TwoEnds::End& end : pair.ends) {
       for (const auto& [when, verdict] : end.verdicts) withdrawals += verdict.liveness == Liveness::kDead;
     }
@@ -221,7 +222,7 @@ TEST(OverloadAtBothEnds, StillDeliversLessThanBefore) {
 }
 
 // Rounds fall by chance, so one run says little.
-TEST(OverloadAtBothEnds, DeliversAsMuchOnAverageIfWorkersDropWhatIsOld) {
+double mean_share_if_workers_drop_what_is_old(Duration lateness) {
   constexpr int kSeeds = 20;
   double shares = 0;
   for (std::uint64_t seed = 1; seed <= kSeeds; ++seed) {
@@ -229,11 +230,22 @@ TEST(OverloadAtBothEnds, DeliversAsMuchOnAverageIfWorkersDropWhatIsOld) {
     for (TwoEnds::End& end : pair.ends) end.sees_waits = true;
     pair.offer(16, 1s);
     const Instant owed = pair.now + 2s;
-    overload_both(pair, 400, 5s);
+    overload_both(pair, 400, 5s, lateness);
     pair.run_for(2s);
     shares += pair.delivered_share(owed);
   }
-  EXPECT_GE(shares / kSeeds, 16.0 / 80);
+  return shares / kSeeds;
+}
+
+TEST(OverloadAtBothEnds, DeliversAsMuchOnAverageIfTheMostLatenessIsStated) {
+  EXPECT_GE(mean_share_if_workers_drop_what_is_old(1600ms), 16.0 / 80);
+}
+
+// A known issue.
+TEST(OverloadAtBothEnds, StillDeliversLessOnAverageWithTheLatenessThatItsPausesEarn) {
+  const double share = mean_share_if_workers_drop_what_is_old(800ms);
+  EXPECT_GE(share, 13.0 / 80);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(share, 16.0 / 80), "share");
 }
 
 TEST(LateHosts, FindTheRateOfALinkThatLosesForWantOfRoom) {
