@@ -6,7 +6,7 @@ import pytest
 
 from routers import wait_for
 from simulated import loss_from, traffic
-from test_link_faults import VOICE, Stream, build, set_capacity
+from test_link_faults import VOICE, Stream, build, set_capacity, wait_until_full
 
 TRIANGLE = [{"a": a, "b": b} for a, b in ("az", "ab", "bz")]
 
@@ -182,6 +182,21 @@ def test_a_thin_way_to_the_neighbour_does_not_keep_traffic_that_goes_further(net
     Stream(a, d, 6)
     wait_for(lambda: a.router.route_to(d.router) == ["a", "c"], "the link to be left", timeout=30)
     Stream(a, d, 4).run_for(1000).expect_delivered(0.999)
+
+
+@pytest.mark.root
+def test_a_far_larger_overload_that_the_traffic_would_miss_keeps_no_shrunken_link_in_use(network):
+    """The way round from c to b begins with the full link to a, but the traffic comes from a."""
+    a, b, c = build(network, "ab ac bc", mode="legacy")
+    a.ports[b]["cost"] = 30
+    for near, far, mbps in (a, b, 100), (c, b, 20), (c, a, 10):
+        set_capacity(near, far, mbps)
+    wait_for(lambda: a.router.route_to(b.router) == ["a", "c"], "the route by c")
+    Stream(c, a, 30)
+    wait_until_full(c, a)
+    c.shape(b, 1.5)
+    Stream(a, b, 3)
+    wait_for(lambda: a.router.route_to(b.router) == ["a"], "the link to be left", timeout=30)
 
 
 @pytest.mark.root

@@ -372,6 +372,63 @@ TEST(Room, ALongLinkThatLosesAThirdIsLeftBesideRoom) {
   }
 }
 
+// The traffic would never cross the full link from c back to a, and is too small a part to be seen there.
+LoadStory beside_a_far_larger_overload(const LoadStory::Step& fault) {
+  LoadStory story =
+      triangle({kA, kB, 100, kStated, 30}, 20, kStated, {{0s, Offer{0, 3}}, {0s, Offer{1, 30}}, fault});
+  story.links[1].mbps = 10;
+  story.demands[1] = {kC, {kA}};
+  return story;
+}
+
+TEST(Room, AFarLargerOverloadThatTheTrafficWouldMissKeepsNoShrunkenLinkInUse) {
+  expect_no_loss(beside_a_far_larger_overload({2s, SetRate{2, 2}}));
+}
+
+TEST(Room, AFarLargerOverloadThatTheTrafficWouldMissKeepsNoLossyLinkInUse) {
+  LoadStory story = beside_a_far_larger_overload({2s, SetLoss{2, 0.4}});
+  story.links[2].delay = 100ms;
+  expect_no_loss(story, 3s);
+}
+
+// It enters at c. It loses 39% where it is, and would lose 72% by a.
+TEST(Room, AShrunkenLinkStaysInUseIfItsTrafficWouldCrossAFarLargerOverload) {
+  LoadStory story = beside_a_far_larger_overload({2s, SetRate{2, 2}});
+  story.demands[0].source = kC;
+  EXPECT_LT(loss_after(story, 2s, 5s), 0.45);
+}
+
+TEST(Room, AShrunkenLinkIsLeftForASlightlyLossyWayToAnotherOwner) {
+  LoadStory story =
+      legacy(3, {{kA, kB, 20, kStated, 20}, {kA, kC, 20, kStated, 22}},
+             {{0s, Offer{0, 5}}, {0s, Offer{1, 5}}, {1s, SetLoss{1, 0.03}}, {5s, SetRate{0, 3}}});
+  story.demands = {{kA, {kB, kC}}, {kA, {kC}}};
+  expect_no_loss(story, 3s);
+}
+
+// The way round to the neighbour is thin, and the surge, which has no other owner, overloads it.
+TEST(Room, ATrialThatASurgeSpoiltIsRepeatedOnceThatHasPassed) {
+  LoadStory story =
+      legacy(3, {{kA, kB, 15, kStated, 20}, {kA, kC, 10, kUnstated, 22}, {kA, kB, 1, kUnstated, 24}},
+             {{0s, Offer{0, 6}}, {3s, SetRate{0, 2.5}}, {8s, Offer{1, 20}}, {11s, Offer{1, 0}}});
+  story.demands = {{kA, {kB, kC}}, {kA, {kB}}};
+  expect_no_loss(story, 5s);
+}
+
+// The link is graded at any time from its first loss on, so all of that is judged.
+TEST(Room, ASlightLossSendsNoTrafficToAWayThatIsLeftAsShrunk) {
+  expect_no_loss(legacy(2, {{kA, kB, 20}, {kA, kB, 20, kStated, 11}},
+                        {{0s, Offer{0, 7}}, {2s, SetRate{0, 2.5}}, {6s, SetLoss{1, 0.03}}}),
+                 0s);
+}
+
+TEST(Room, AnOverloadOfOtherTrafficSendsNoSlightlyLossyLinksTrafficToAThinWay) {
+  LoadStory story = legacy(3, {{kA, kB, 15}, {kA, kC, 4}, {kC, kB}},
+                           {{0s, Offer{0, 7}}, {0s, Offer{1, 8}}, {3s, SetLoss{0, 0.03}}});
+  story.demands.push_back({kC, {kA}});
+  expect_no_loss(story, 0s);
+}
+
 // For known issues. The bound keeps a worse fault from passing for the known one.
 void expect_known_loss(const LoadStory& story, Duration grace, Duration span, double bound) {
   const double loss = loss_after(story, grace, span);
@@ -390,13 +447,18 @@ TEST(Room, StillForgetsAShrunkenLinkIfBothItsRoutersRestartAtOnce) {
                     3s, 3s, 0.4);
 }
 
-// The traffic would never cross the full link from c back to a, but is too small a part to be seen there.
-TEST(Room, StillKeepsAShrunkenLinkForAFarLargerOverloadThatItsTrafficWouldMiss) {
-  LoadStory story = triangle({kA, kB, 100, kStated, 30}, 20, kStated,
-                             {{0s, Offer{0, 3}}, {0s, Offer{1, 30}}, {2s, SetRate{2, 2}}});
-  story.links[1].mbps = 10;
-  story.demands[1] = {kC, {kA}};
-  expect_known_loss(story, 3s, 2s, 0.5);
+// The way round is a link that has just been left three times, so its probe is long.
+TEST(Room, StillLeavesALossyLinkLateAfterItsWayRoundHasDippedRepeatedly) {
+  LoadStory story =
+      triangle({kA, kB, 10, kStated, 10, 100ms}, 10, kStated, {{0s, Offer{0, 5}}, {5s, SetLoss{0, 0.5}}});
+  for (int dip = 0; dip < 3; ++dip) {
+    story.steps.push_back({8s + dip * 5s, SetRate{2, 1}});
+    story.steps.push_back({10500ms + dip * 5s, SetRate{2, 10}});
+  }
+  double lost = 0;
+  for (story.seed = 1; story.seed <= 20 && lost <= kMostLoss; ++story.seed) lost = loss_after(story, 2s, 5s);
+  EXPECT_LT(lost, 0.3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
 }
 
 // One run in six fails.

@@ -156,6 +156,16 @@ bool may_avoid(const Graph& without, EdgeIndex left, Cost left_cost, const Owner
           has_bypass_from_further_back(without, left, left_cost, other));
 }
 
+bool share_a_route(const Graph& graph, EdgeIndex one, EdgeIndex other) {
+  const auto leads_to = [&](EdgeIndex first, EdgeIndex last) {
+    const std::vector<Edge>& edges = graph.shape->edges();
+    const std::vector<EdgeIndex> route =
+        RouteTree(graph, edges[first].from).route_to(*graph.shape, edges[last].to);
+    return !route.empty() && route.front() == first && route.back() == last;
+  };
+  return leads_to(one, other) || leads_to(other, one);
+}
+
 bool would_draw_steered_traffic(const Graph& graph, Address link, Cost cost,
                                 std::span<const Address> way_round) {
   const GraphShape& shape = *graph.shape;

@@ -25,6 +25,9 @@ std::vector<EdgeIndex> ways_to_owners(const Graph& without, EdgeIndex left, Cost
 // owner, or comes from beyond `other` or from a router that has another way.
 bool may_avoid(const Graph& without, EdgeIndex left, Cost left_cost, const OwnerSets& sets, EdgeIndex other);
 
+// Whether some default route takes both links, in these directions.
+bool share_a_route(const Graph& graph, EdgeIndex one, EdgeIndex other);
+
 // Whether `link` is a legacy router's, and at `cost` is on the default route of an upgraded router that
 // `way_round` passes. That router can then divide its traffic between the two.
 bool would_draw_steered_traffic(const Graph& graph, Address link, Cost cost,

@@ -26,6 +26,12 @@ double harm_of(const LossyLink& link) {
 
 bool is_harmless(const LossyLink& link) { return harm_of(link) < kSlightHarm; }
 
+// It still floods the rate that it should have.
+bool is_left_as_shrunk(Address link, const Graph& graph) {
+  const EdgeIndex edge = graph.shape->edge_at(link);
+  return edge != kNoEdge && graph.costs[edge] == kDearerCost;
+}
+
 const Carriage& traffic_of(const LossyLink& link, Heading heading) {
   return heading == Heading::kOnward ? link.onward : link.back;
 }
@@ -43,7 +49,8 @@ void NeedWatch::note(const LossyLink& link, const WaysRound& ways, const Graph& 
   absence_.since = std::min(absence_.since, now);
   absl::erase_if(acquitted_, [&](const auto& entry) { return now >= entry.second.until; });
   if (need_)
-    need_->costly_since = may_gain_by_leaving(link, ways) ? std::min(need_->costly_since, now) : kNever;
+    need_->costly_since =
+        may_gain_by_leaving(link, ways, graph) ? std::min(need_->costly_since, now) : kNever;
   if (need_ && need_->is_untried && !is_free_to_keep(*need_, link, now)) {
     need_.reset();
     looks_ahead = link.is_in_use;
@@ -90,10 +97,16 @@ double NeedWatch::overflow_of(const LossyLink& link) const {
 }
 
 // Its traffic may be what a link before or after it loses, and a way round passes that link backwards.
-bool NeedWatch::may_gain_by_leaving(const LossyLink& link, const WaysRound& ways) const {
+bool NeedWatch::may_gain_by_leaving(const LossyLink& link, const WaysRound& ways, const Graph& graph) const {
+  const auto is_in_series = [&](Address other) {
+    const EdgeIndex own = graph.shape->edge_at(link.address);
+    const EdgeIndex edge = graph.shape->edge_at(other);
+    return !link.is_in_use || own == kNoEdge || edge == kNoEdge || share_a_route(graph, own, edge) ||
+           share_a_route(graph, graph.shape->edges()[own].reverse, edge);
+  };
   return !is_harmless(link) || overflow_of(link) > 0 ||
          std::ranges::any_of(absence_.route, [&](const auto& hop) {
-           return ways.loses_over(hop.first, Carriage::kMostResponsiveLoss / 2);
+           return ways.loses_over(hop.first, Carriage::kMostResponsiveLoss / 2) && is_in_series(hop.first);
          });
 }
 
@@ -121,7 +134,11 @@ bool NeedWatch::may_be_bystander(const Need& need, const LossyLink& link, const 
   const Carriage there = carriage_of(overrun.fact);
   const Carriage& here = traffic_of(link, absence_.heading);
   const bool is_unrelieved = !overrun.fact.is_over && now > need.trial_ends + kTrialTime / 2;
-  return !is_harmless(link) && (overrun.since < absence_.since || is_unrelieved) && !there.is_responsive() &&
+  if (is_free_to_keep(need, link, now) || (overrun.since >= absence_.since && !is_unrelieved)) return false;
+  if (absence_.heading == Heading::kOnward && link.sampled != nullptr &&
+      link.sampled->share_over(need.culprit) == 0)
+    return true;
+  return !is_harmless(link) && !there.is_responsive() &&
          here.offered() > 1.5 * kOverrunCoarseness * there.offered() &&
          ways.may_miss(link.address, link.cost, need.culprit, absence_.heading, graph);
 }
@@ -153,8 +170,12 @@ bool NeedWatch::lasts(Need& need, const LossyLink& link, const WaysRound& ways, 
 bool NeedWatch::way_round_lacks_room(const LossyLink& link, const WaysRound& ways, const Graph& graph) {
   const auto is_too_small = [&](Address other, Heading heading) {
     const double room = ways.room_on(other);
-    return (other == last_proven_ || ways.is_awaited_by(link.neighbor, other)) &&
-           room_wanted(link, heading) > room && (room > 0 || !acquitted_.contains(other));
+    // The neighbour also awaits links that no traffic has tried, if it takes the link for shrunk.
+    const bool is_neighbors_finding =
+        ways.is_awaited_by(link.neighbor, other) &&
+        (is_harmless(link) || !ways.may_miss(link.address, link.cost, other, heading, graph));
+    return (other == last_proven_ || is_neighbors_finding) && room_wanted(link, heading) > room &&
+           (room > 0 || !acquitted_.contains(other));
   };
   return ways.search(link.address, Remedy::kLastResort, graph, absence_, is_too_small) == WayRound::kWorse;
 }
@@ -164,10 +185,10 @@ bool NeedWatch::way_round_lacks_room(const LossyLink& link, const WaysRound& way
 bool NeedWatch::way_round_may_lack_room(const LossyLink& link, const WaysRound& ways, const Graph& graph) {
   const auto is_too_small = [&](Address other, Heading heading) {
     return traffic_of(link, heading).delivered > kLeastTraffic &&
-           room_wanted(link, heading) > ways.room_on(other);
+           (room_wanted(link, heading) > ways.room_on(other) || is_left_as_shrunk(other, graph));
   };
   const WayRound way = ways.search(link.address, Remedy::kLastResort, graph, absence_, is_too_small);
-  if (may_gain_by_leaving(link, ways)) {
+  if (may_gain_by_leaving(link, ways, graph)) {
     absence_.culprit.reset();
     return false;
   }

@@ -19,6 +19,7 @@ struct LossyLink {
   bool is_in_use = false;  // Neither end costs it out.
   Carriage onward;
   Carriage back;
+  const SampledRoutes* sampled = nullptr;  // Of `onward`.
 };
 
 class NeedWatch {
@@ -52,7 +53,7 @@ class NeedWatch {
   };
 
   double overflow_of(const LossyLink& link) const;
-  bool may_gain_by_leaving(const LossyLink& link, const WaysRound& ways) const;
+  bool may_gain_by_leaving(const LossyLink& link, const WaysRound& ways, const Graph& graph) const;
   static bool is_free_to_keep(const Need& need, const LossyLink& link, Instant now);
   double room_wanted(const LossyLink& link, Heading heading) const;
   bool does_more_harm(const Need& need, const LossyLink& link) const;

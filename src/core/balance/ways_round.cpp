@@ -159,6 +159,17 @@ bool WaysRound::may_be_left(Address other, const Absence& absence, Instant now) 
   return overrun.fact.has_shrunk && now - kTrialTime < tried;
 }
 
+std::optional<Graph> WaysRound::with_shrunken_links_left(const Graph& graph) const {
+  std::optional<Graph> later;
+  for (const auto& [link, overrun] : overruns_) {
+    const EdgeIndex edge = graph.shape->edge_at(link);
+    if (!overrun.fact.has_shrunk || edge == kNoEdge || graph.costs[edge] >= kDearerCost) continue;
+    if (!later) later = graph;
+    later->costs.set(edge, kDearerCost);
+  }
+  return later;
+}
+
 bool WaysRound::may_miss(Address link, Cost cost, Address other, Heading heading, const Graph& graph) const {
   EdgeIndex left = graph.shape->edge_at(link);
   const EdgeIndex avoided = graph.shape->edge_at(other);
@@ -190,8 +201,10 @@ bool WaysRound::is_missed(Address link, Address other, const Carriage& carriage,
                               ? !there.is_responsive() && !carriage.is_responsive() &&
                                     carriage.offered() > 1.5 * kOverrunCoarseness * there.offered()
                               : overrun.is_over || load_of(other).rate > 0;
-  if (now < absence.next_guess || !would_show ||
-      !may_miss(link, absence.cost, other, Heading::kOnward, graph))
+  // What made a trial fail may have been a surge that has passed.
+  const bool has_failed = now < absence.next_guess &&
+                          carriage.offered() > (1 - 2 * kOverrunCoarseness) * absence.most_since_guess;
+  if (has_failed || !would_show || !may_miss(link, absence.cost, other, Heading::kOnward, graph))
     return false;
   absence.missed[other] = there.offered();
   return true;
@@ -235,14 +248,27 @@ WayRound WaysRound::compare(Address link, const Carriage& carriage, Remedy remed
            !is_missed(link, other, carriage, graph, absence, now);
   };
   const bool is_out = absence.since != kNever;
+  // Even if that link lost all that came to it, leaving would gain. Samples know only the first way round.
+  const auto is_worse_for_samples = [&](Address other, Heading heading) {
+    if (is_out || heading == Heading::kBack ||
+        absence.sampled.share_over(other) * carriage.offered() >= carriage.lost / 2 ||
+        !does_worse(other, carriage, absence, now))
+      return is_worse(other, heading);
+    absence.missed.try_emplace(other, 0);
+    absence.surely_missed.insert(other);
+    return false;
+  };
   if (!is_out) {
     absence.missed.clear();
     absence.surely_missed.clear();
   }
   absence.further_culprits.clear();
-  const WayRound first = search(link, remedy, graph, absence, is_worse);
-  if (is_out && first == WayRound::kWorse && now <= absence.since + kTrialTime)
+  const WayRound first = search(link, remedy, graph, absence, is_worse_for_samples);
+  if (is_out && first == WayRound::kWorse && now <= absence.since + kTrialTime) {
     absence.next_guess = now + kBlindRetry;
+    absence.most_since_guess = 0;
+  }
+  absence.most_since_guess = std::max(absence.most_since_guess, carriage.offered());
   if (!absence.culprit || first == WayRound::kNone) return first;
   const bool is_onward = absence.heading == Heading::kOnward;
   absence.wanted = is_onward ? carriage.delivered : absence.traffic_back;
@@ -289,6 +315,13 @@ class WaysRound::Search {
     for (const Left& way : left_) without_.costs.set(way.edge, kUnusable);
     for (Left& way : left_)
       way.to_owners = ways_to_owners(without_, way.edge, way.cost, ways.owner_sets_, limit_);
+    // A shrunken link is not left for a lossy one. That has to be needed first, for what it would then get.
+    if (!absence.is_for_loss || ways.owner_sets_.empty()) return;
+    const std::optional<Graph> later = ways.with_shrunken_links_left(without_);
+    for (Left& way : left_) {
+      if (later && way.to_owners.empty())
+        way.to_owners = ways_to_owners(*later, way.edge, way.cost, ways.owner_sets_, limit_);
+    }
   }
 
   WayRound run() {

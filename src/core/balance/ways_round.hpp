@@ -7,6 +7,7 @@
 
 #include "core/balance/delivery_log.hpp"
 #include "core/balance/displaced_routes.hpp"
+#include "core/balance/sampled_routes.hpp"
 #include "core/linkstate/link_advice.hpp"
 #include "core/routing/graph.hpp"
 #include "core/wire/load_report.hpp"
@@ -46,6 +47,8 @@ struct Absence {
   absl::btree_map<Address, double> missed;
   absl::btree_set<Address> surely_missed;  // Those of them that were offered no more throughout the trial.
   Instant next_guess{};
+  double most_since_guess = 0;  // That the link has been offered since the last one failed.
+  SampledRoutes sampled;        // While the link is in use.
 };
 
 class WaysRound {
@@ -96,6 +99,8 @@ class WaysRound {
   bool is_missed(Address link, Address other, const Carriage& carriage, const Graph& graph, Absence& absence,
                  Instant now) const;
   bool may_be_left(Address other, const Absence& absence, Instant now) const;
+  // Null if no link says that it has shrunk.
+  std::optional<Graph> with_shrunken_links_left(const Graph& graph) const;
   bool is_full_by_price(Address other) const;
   // With no rate and no price, if none is flooded.
   LinkPrice load_of(Address link) const;

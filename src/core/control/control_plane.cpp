@@ -146,7 +146,8 @@ struct ControlPlane::Parts {
     if (!ports_changed && routes.is_in(*table) && paths == table->paths && sampler == table->flow_sampler &&
         prefixes.table() == table->prefixes && failures.table() == table->failed_links &&
         doubts.table() == table->doubted_links && doubts_bind_pairs() == table->doubts_bind_pairs &&
-        fast_reroute == table->fast_reroute && limits.table() == table->packet_limits) {
+        fast_reroute == table->fast_reroute && limits.table() == table->packet_limits &&
+        advisor.sampled_ports() == table->sampled_ports) {
       return;
     }
     auto next = std::make_shared<ForwardingTable>(*table);
@@ -160,6 +161,7 @@ struct ControlPlane::Parts {
     next->doubts_bind_pairs = doubts_bind_pairs();
     next->fast_reroute = fast_reroute;
     next->packet_limits = limits.table();
+    next->sampled_ports = advisor.sampled_ports();
     table = std::move(next);
     shell.publish(table);
   }

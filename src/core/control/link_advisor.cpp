@@ -36,6 +36,7 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
   if (reads) next_reading_ = now + kShortestReadingInterval;
   absl::erase_if(ports_, [&](const auto& entry) { return !link_state.ports().contains(entry.first); });
   OverrunReport report;
+  sampled_ports_.clear();
   bool has_swept = false;
   for (const auto& [number, adjacency] : link_state.ports()) {
     Port& port = ports_[number];
@@ -62,6 +63,7 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
     const Remedy remedy = port.shrink.remedy();
     adjacency->advise({remedy, remedy != Remedy::kNone ? port.shrink.probe() : port.overrun.probe(),
                        port.need.is_needed()});
+    if (port.sampler) sampled_ports_.push_back({number, port.sampler});
     describe(port, number, adjacency->status() >= LinkStatus::kUp, report);
   }
   // Only the first few fit.
@@ -83,7 +85,19 @@ void LinkAdvisor::watch(Port& port, Address link, const LinkReading& reading, co
   port.shrink.recall(theirs.received);
   if (port.log.covers(DeliveryLog::kGlance))
     port.while_shrunk.traffic_back = port.log.received_rate(DeliveryLog::kGlance);
+  sample(port, link, graph, now);
   review(port, link, graph, now);
+}
+
+void LinkAdvisor::sample(Port& port, Address link, const Graph& graph, Instant now) {
+  SampledRoutes& routes = port.while_shrunk.sampled;
+  if (!port.while_shrunk.culprit && (!port.need.is_needed() || port.need.is_untried())) {
+    port.sampler.reset();
+    routes = {};
+    return;
+  }
+  if (!port.sampler) port.sampler = std::make_shared<FlowSampler>();
+  routes.note(port.sampler->take(SampledRoutes::kSamples / 2).samples, link, graph, ways_.owner_sets(), now);
 }
 
 void LinkAdvisor::note_overrun(Instant now) {
@@ -116,7 +130,8 @@ void LinkAdvisor::judge_need(Port& port, Address link, const Adjacency& adjacenc
                   .neighbor = port.far_end.router,
                   .cost = adjacency.settings().cost,
                   .loss_grade = adjacency.loss_grade(),
-                  .is_in_use = !is_costed_out(link, graph)};
+                  .is_in_use = !is_costed_out(link, graph),
+                  .sampled = &port.while_shrunk.sampled};
   if (port.log.covers(DeliveryLog::kGlance)) {
     const auto lost_by = [this](Address end) {
       const Overrun overrun = ways_.overrun_of(end).fact;

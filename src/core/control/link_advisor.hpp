@@ -9,6 +9,7 @@
 #include "core/balance/shed_load.hpp"
 #include "core/balance/shrink_watch.hpp"
 #include "core/control/shared_prefixes.hpp"
+#include "core/forward/forwarding_table.hpp"
 #include "core/linkstate/link_state.hpp"
 
 namespace plantain {
@@ -24,6 +25,7 @@ class LinkAdvisor {
   void note_overrun(Instant now);
   Instant next_wake() const { return next_review_; }
   const OverrunReport& report() const { return report_; }
+  const std::vector<SampledPort>& sampled_ports() const { return sampled_ports_; }
   // It has shrunk, and nothing is to use it.
   bool is_last_resort(PortNumber port) const;
 
@@ -38,9 +40,11 @@ class LinkAdvisor {
     NeedWatch need;
     RateReminder reminder;
     std::uint64_t probes_passed = 0;
+    std::shared_ptr<FlowSampler> sampler;  // While the link is kept for the sake of another.
   };
 
   void watch(Port& port, Address link, const LinkReading& reading, const Graph& graph, Instant now);
+  void sample(Port& port, Address link, const Graph& graph, Instant now);
   void review(Port& port, Address link, const Graph& graph, Instant now);
   void judge_need(Port& port, Address link, const Adjacency& adjacency, const Graph& graph,
                   Instant now) const;
@@ -50,6 +54,7 @@ class LinkAdvisor {
   SharedPrefixes shared_prefixes_;
   absl::btree_map<PortNumber, Port> ports_;
   OverrunReport report_;
+  std::vector<SampledPort> sampled_ports_;
   Instant next_reading_{};
   Instant next_review_ = kNever;
 };
