@@ -102,10 +102,10 @@ std::optional<FlowPlacer::Move> FlowPlacer::move_to_room(const Flow& flow, const
   return best;
 }
 
-// With a smaller flow, if both then fit.
+// With a smaller flow, if both then fit, and their fuller way is clearly emptier than the flow's is now.
 std::optional<FlowPlacer::Move> FlowPlacer::exchange(const Flow& flow, std::span<Flow> flows) {
   std::optional<Move> best;
-  double least = 1;
+  double least = std::min(fullness_of(flow.path(), ledger_) - kLoadBand, 1.0);
   for (Flow& other : flows) {
     if (other.set != flow.set || other.size >= flow.size || other.way == flow.way ||
         !absl::c_linear_search(flow.ways, other.way) || !absl::c_linear_search(other.ways, flow.way) ||
@@ -152,7 +152,7 @@ std::optional<FlowPlacer::Move> FlowPlacer::move_for(Flow& flow, const FlowOutlo
   }
   if (outlook.is_held_back()) {
     std::optional<Move> move = move_to_room(flow, outlook, now);
-    if (!move && outlook.is_losing()) move = exchange(flow, flows);
+    if (!move && (outlook.is_losing() || outlook.bottleneck().told.is_full)) move = exchange(flow, flows);
     return move ? move : trial(flow, outlook, now);
   }
   if (!flow.set->is_detour(flow.way) || flow.ways[0] != flow.home) return std::nullopt;
