@@ -17,3 +17,10 @@ An independent model-run test of the borders then left FRR without a customer's 
 
 - **The device bounced while zebra stood still for 1.5 s.** It read the shift and its end together. After a bounce it now lasts 10 s, and a zebra that stands still for longer would still miss it. A shift that stayed was built first, and undone: a second independent test lost a prefix for good to a floating route 5 above the cost. Test: `test_frrs_routes_return_though_it_stood_still_while_the_device_bounced`.
 - **An installed route went and returned within a millisecond,** as two borders restarted. Zebra refused BGP's route in between, and BGP saw no change. Such a route is now 1 higher for a second. A lasting change of one route would decide ties for good, and a change of all would rewrite every table at each flap. Test: `InstalledTable.GivesARouteThatReturnsAtOnceAnotherMetricForAWhile`.
+
+## A zebra that stood still for over 10 s
+
+It still missed the shift: after 11 s, BGP's routes stayed away. The shift now also lasts while `follow_table` has lost all its IPv4 routes by the device. A floating route within 4 of the cost wins for as long, also if BGP has withdrawn those routes for good.
+A lasting change of the gateway was given up on paper: FRR compares only that and the metric, and two bounces would bring the first one back.
+
+The same test now has a stall of 11 s too, which failed before.

@@ -45,7 +45,8 @@ void InstalledTable::check_now() {
 }
 
 // When the device goes down or loses its last address, Linux deletes the IPv4 routes by it without notice,
-// BGP's too. FRR writes those again only if their next hop changes, so the metrics do for a while.
+// BGP's too. FRR writes those again only if their next hop changes, so the metrics do for a while, and until
+// it has: a zebra that stands still would see no change that has ended.
 Instant InstalledTable::step() {
   const Instant now = Instant::clock::now();
   const bool was_flushed = may_have_lost_routes();
@@ -55,7 +56,8 @@ Instant InstalledTable::step() {
     if (!has_igp_)
       shift_metrics(1 + losses_++ % kShifts, std::max(until, metric_shift_ != 0 ? shifted_until_ : now));
   } else if (now >= shifted_until_) {
-    shift_metrics(0, kNever);
+    const bool awaits_frr = table_ == kMainTable && surroundings_.has_lost_exits;
+    awaits_frr ? void(shifted_until_ = now + kShiftTime) : shift_metrics(0, kNever);
   }
   if (may_have_leftovers_) hold_everything(true);
   remove_leftovers();

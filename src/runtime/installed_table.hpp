@@ -26,6 +26,7 @@ class InstalledTable {
     CaptureSettings capture;
     std::vector<Destination> links;
     std::shared_ptr<const DetourTest> is_detour;
+    bool has_lost_exits = false;  // The followed table had IPv4 routes by the device, and has none now.
 
     bool operator==(const Surroundings&) const = default;
   };

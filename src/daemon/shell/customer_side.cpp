@@ -36,6 +36,14 @@ PrefixSet without_ipv6(const PrefixSet& prefixes, const PrefixSet& kept) {
   return PrefixSet(std::move(left));
 }
 
+bool has_ipv4_exit_in_backbone(const ExitTable& table) {
+  return std::ranges::any_of(table.groups(), [](const ExitTable::Group& group) {
+    return std::ranges::any_of(group.exits, [](const Exit& exit) {
+      return exit.kind == Exit::Kind::kBackbone && exit.next_hop.family == IpFamily::kV4;
+    });
+  });
+}
+
 KernelSettings tables_of(const RouterConfig& config) {
   return config.igp ? KernelSettings{.install_table = capture_table_of(config.router.id)} : config.kernel;
 }
@@ -111,11 +119,18 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
   post_exits_ = [=, this](const std::shared_ptr<const ExitTable>& exits) {
     if (newest_exits->put(exits)) return;
     inbox->post([=, this] {
-      exits_ = *newest_exits->take();
+      take_exits(*newest_exits->take());
       exits_changed();
     });
   };
   if (kernel_.follow_table || captured_alone_) follower().follow({kernel_.follow_table, captured_alone_});
+}
+
+void CustomerSide::take_exits(std::shared_ptr<const ExitTable> exits) {
+  const bool had_any = has_lost_exits_ || (exits_ && has_ipv4_exit_in_backbone(*exits_));
+  exits_ = std::move(exits);
+  const bool has_lost = had_any && exits_ && !has_ipv4_exit_in_backbone(*exits_);
+  if (std::exchange(has_lost_exits_, has_lost) != has_lost) brief_installer();
 }
 
 TableFollower& CustomerSide::follower() {
@@ -125,7 +140,8 @@ TableFollower& CustomerSide::follower() {
 
 void CustomerSide::brief_installer() {
   if (installer_)
-    installer_->set_surroundings({kernel_.follow_table.has_value(), captured_, links_, is_detour_});
+    installer_->set_surroundings(
+        {kernel_.follow_table.has_value(), captured_, links_, is_detour_, has_lost_exits_});
 }
 
 void CustomerSide::make_policy() { policy_ = std::make_shared<EdgePolicy>(edge_, deliveries_, own_sources_); }

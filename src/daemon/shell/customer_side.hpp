@@ -48,6 +48,7 @@ class CustomerSide {
   void make_policy();
   void brief_watch();
   void brief_installer();
+  void take_exits(std::shared_ptr<const ExitTable> exits);
   TableFollower& follower();
 
   const RouterId id_;
@@ -72,6 +73,7 @@ class CustomerSide {
   std::function<void(std::shared_ptr<const ExitTable>)> post_exits_;
   std::set<PortNumber> tunnelled_;
   std::shared_ptr<const DetourTest> is_detour_;
+  bool has_lost_exits_ = false;
   bool leaves_routes_out_ = false;
   bool is_device_up_ = true;
   bool has_ipv6_ = true;  // The device.
