@@ -12,3 +12,6 @@ FRR does nothing else while it prints, so a kind with over 5,000 is not read. A 
 An IPv6 prefix is left only to a host that has a route for it, since the stock routers between may have no IPv6.
 
 **Later still** OSPFv3's database was read too, for its prefixes alone; the links are taken from OSPFv2. Comparing the host's first hops for the prefix and for its box would have needed no daemon, but misses a move along the same way, which is the case of `test_an_ipv6_prefix_that_has_moved_beside_ospf_is_not_carried_to_its_old_box`. That test now runs `ospf6d`, and failed before.
+
+**Among over 5,000 external routes** the router read none, since ospfd does nothing else while it prints them. It now asks for the LSAs of the other boxes' prefixes one by one, for up to 500 prefixes.
+`test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_box[5001]` failed before. Further prefixes are still not checked, which has an expected failure.

@@ -1,5 +1,6 @@
 #include <bit>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "common/input/input_error.hpp"
 #include "common/input/json.hpp"
@@ -21,6 +22,8 @@ constexpr std::uint64_t kExternalType1 = std::uint64_t{1} << 32;
 constexpr std::uint64_t kExternalType2 = std::uint64_t{2} << 32;
 // Of one kind. The daemon does nothing else while it prints them.
 constexpr std::uint64_t kMostFurtherLsas = 5000;
+// Beyond that, these are asked for one by one.
+constexpr std::size_t kMostIdsAsked = 1000;
 
 std::uint32_t number_in(const json& object, const char* key) {
   const json& value = object.at(key);
@@ -94,6 +97,17 @@ void for_each_area(const std::string& answer, const char* where, const Read& rea
   throw InputError(printable(error.what()));
 }
 
+// An LSA's id is its prefix's first or last address (RFC 2328, appendix E).
+std::set<std::uint32_t> ids_for(const std::vector<IpPrefix>& prefixes) {
+  std::set<std::uint32_t> ids;
+  for (const IpPrefix& prefix : prefixes) {
+    if (prefix.address.family != IpFamily::kV4 || ids.size() >= kMostIdsAsked) continue;
+    const std::uint32_t first = ipv4_number(prefix.address);
+    ids.insert({first, first | static_cast<std::uint32_t>(std::uint64_t{UINT32_MAX} >> prefix.length)});
+  }
+  return ids;
+}
+
 // Gives the routers of each area the prefixes outside it that they lead to.
 class FurtherRoutes {
  public:
@@ -103,7 +117,7 @@ class FurtherRoutes {
     }
   }
 
-  void read(const AskFrr& ask) {
+  void read(const AskFrr& ask, const ListPrefixes& wanted) {
     std::map<std::string, std::uint64_t> counts;
     for_each_area(ask("show ip ospf json"), "/areas",
                   [&](const std::string& /*name*/, const json& area, const json& all) {
@@ -112,24 +126,28 @@ class FurtherRoutes {
                     counts["summary"] += area.value("lsaSummaryNumber", 0U);
                     counts["asbr-summary"] += area.value("lsaAsbrNumber", 0U);
                   });
-    const auto listing = [&](const std::string& kind) {
-      return counts[kind] > 0 && counts[kind] <= kMostFurtherLsas
-                 ? ask("show ip ospf database " + kind + " json")
-                 : "";
+    const auto for_each_listed = [&](const std::string& kind, const char* where, const auto& take) {
+      const std::string command = "show ip ospf database " + kind + " ";
+      if (counts[kind] > kMostFurtherLsas && wanted) {
+        for (const std::uint32_t id : ids_for(wanted()))
+          for_each_area(ask(command + to_string(ipv4_address(id)) + " json"), where, take);
+      } else if (counts[kind] > 0 && counts[kind] <= kMostFurtherLsas) {
+        for_each_area(ask(command + "json"), where, take);
+      }
     };
     for (const auto& [kind, where, take] :
          {std::tuple{"asbr-summary", "/asbrSummaryLinkStates/areas", &FurtherRoutes::take_boundary_router},
           std::tuple{"summary", "/summaryLinkStates/areas", &FurtherRoutes::take_summary},
           std::tuple{"nssa-external", "/nssaExternalLinkStates/areas", &FurtherRoutes::take_external}}) {
-      for_each_area(listing(kind), where,
-                    [this, taker = take](const std::string& name, const json& lsas, const json& /*all*/) {
-                      for (const json& lsa : lsas) (this->*taker)(name_of_area(name), lsa);
-                    });
+      for_each_listed(kind, where,
+                      [this, taker = take](const std::string& name, const json& lsas, const json& /*all*/) {
+                        for (const json& lsa : lsas) (this->*taker)(name_of_area(name), lsa);
+                      });
     }
-    for_each_area(listing("external"), "/asExternalLinkStates",
-                  [this](const std::string& /*index*/, const json& lsa, const json& /*all*/) {
-                    for (const auto& [area, routers] : routers_) take_external(area, lsa);
-                  });
+    for_each_listed("external", "/asExternalLinkStates",
+                    [this](const std::string& /*index*/, const json& lsa, const json& /*all*/) {
+                      for (const auto& [area, routers] : routers_) take_external(area, lsa);
+                    });
   }
 
  private:
@@ -195,7 +213,7 @@ std::string version(const AskFrr& ask) {
   return text;
 }
 
-std::vector<IgpArea> database(const AskFrr& ask) {
+std::vector<IgpArea> database(const AskFrr& ask, const ListPrefixes& wanted) {
   std::map<std::string, LanMembers> lans;
   for_each_area(
       ask("show ip ospf database network json"), "/networkLinkStates/areas",
@@ -207,7 +225,7 @@ std::vector<IgpArea> database(const AskFrr& ask) {
                   keep_reachable(areas.back().routers, std::move(lans[name]),
                                  to_string(address_in(all, "routerId")));
                 });
-  FurtherRoutes(areas).read(ask);
+  FurtherRoutes(areas).read(ask, wanted);
   return areas;
 }
 
