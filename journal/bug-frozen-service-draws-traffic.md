@@ -19,7 +19,7 @@ The first table saw only IPv4 and began empty. A second independent test found t
 
 **Tests.** `test_a_border_whose_whole_service_stands_still_draws_no_traffic` and `test_a_border_whose_whole_unit_is_killed_draws_no_traffic`. The second runs the unit's lines itself, not under systemd.
 
-**Cost.** After a freeze of 2.5 to 5 s, FRR lost packets for 3.2 to 3.7 s more while its sessions opened again, and none without the backstop. It stays, since a longer freeze lost everything until it ended.
+**Cost.** After a freeze of 2.5 to 5 s, FRR lost packets for 3.2 to 3.7 s more while its sessions opened again, and none without the backstop. It stays, since a longer freeze lost everything until it ended. [That wait is shorter now](bug-resumed-border-waits-for-frr.md).
 A pause of the whole host for over 1.8 s can reset iBGP. A keepalive a second on each session. The rules' time for each datagram was not measured.
 
 **Left.** With no service manager, FRR keeps a border whose processes were both killed. A frozen box among stock routers still loses its traffic to a firewall's reload: what survives that is a table with an owner, which makes a saved ruleset fail to load. Both have expected failures.

@@ -1,4 +1,5 @@
 """Runs docs/bgp.md with Debian's BIRD and FRR. The upstreams and the customer run BIRD."""
+import json
 import os
 import re
 import signal
@@ -156,6 +157,25 @@ def test_a_border_whose_whole_service_stands_still_draws_no_traffic(borders):
     wait_until_all_is_well(borders)
 
 
+@pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
+def test_a_new_session_sends_its_routes_at_once(borders):
+    """FRR would wait for over a second, every time."""
+    def session():
+        return json.loads(vtysh("-c", "show bgp ipv4 unicast summary json"))["peers"]["10.255.0.3"]
+
+    def is_prompt():
+        vtysh("-c", "clear bgp 10.255.0.3")
+        asked = opened = time.monotonic()
+        while (peer := session())["state"] != "Established" or not peer["pfxRcd"]:
+            opened = opened if peer["state"] == "Established" else asked
+            assert (asked := time.monotonic()) < opened + 30
+        return time.monotonic() < opened + 0.9
+
+    vtysh = borders.speakers["north"].vtysh
+    wait_until_all_is_well(borders)
+    assert any(is_prompt() for _ in range(3))
+
+
 @known_issue("the backstop ends the sessions, and FRR takes seconds to open them again")
 @pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
 def test_a_frozen_service_keeps_its_ibgp_sessions_for_its_return(borders):
@@ -258,14 +278,17 @@ def test_bgps_routes_return_after_linux_deletes_them_with_the_devices(borders):
 
 
 @pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
-def test_frrs_routes_return_though_it_stood_still_while_the_device_bounced(borders):
+@pytest.mark.parametrize("seconds", [2, 11])
+def test_frrs_routes_return_though_it_stood_still_while_the_device_bounced(borders, seconds):
     wait_until_south_goes_by_edge(borders)
     (zebra,) = (each for each in borders.hosts["south"].processes if "frr/zebra" in each.args[-1])
     zebra.send_signal(signal.SIGSTOP)
     borders.hosts["south"].sh("ip link set pl0 down; ip link set pl0 up")
-    time.sleep(2)
+    time.sleep(seconds)
     zebra.send_signal(signal.SIGCONT)
     wait_until_south_goes_by_edge(borders)
+    if seconds > 10:
+        wait_for(lambda: " metric 10 " in borders.hosts["south"].sh("ip route show 10.255.0.3"), "the cost")
 
 
 def test_bgp_resolves_a_next_hop_that_lies_in_a_network(borders):
