@@ -20,3 +20,5 @@ While the router is away, its upstream no longer stands in for prefixes of the b
 
 **Left.** A BGP route whose length lies between the backbone's shortest prefix and the packet's own still takes it (`test_border_known_issues.py`).
 The rules for each length were then built by hand (`experiments/fence-ladder`). They refused that packet. But with 25 lengths a healthy border took 4.4 µs for each packet instead of 2.5, and with 50 circuits 42 instead of 8, so they were left out.
+
+**At a switch to or from 0.9.0,** an independent model-run test counted one packet of each IP version at the upstream. That is this bug in 0.9.0, which has no fence and removes a later release's rules for it. It lasts while no router runs, and has an expected failure.

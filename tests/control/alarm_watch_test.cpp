@@ -1,6 +1,7 @@
 // Rule L4.
 #include "core/control/alarm_watch.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace plantain {
@@ -28,6 +29,17 @@ TEST(AlarmWatch, ALargeNetworkHesitatesFromTheStart) {
   EXPECT_EQ(hesitation_after(0, 420), 18ms);
   EXPECT_EQ(hesitation_after(0, 1260), 60ms);
   EXPECT_EQ(hesitation_after(0, 4200), 80ms);
+}
+
+// A known issue: a box among stock routers has dozens of tunnels, and raises an alarm on each if it is late.
+TEST(AlarmWatch, StillLetsOneLateBoxHoldBackTheNewsOfEveryCut) {
+  AlarmWatch watch;
+  for (unsigned tunnel = 1; tunnel <= 40; ++tunnel) {
+    watch.raised({RouterId{1}, PortNumber(tunnel)}, kNow);
+    watch.cleared({RouterId{1}, PortNumber(tunnel)}, kNow);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(watch.hesitation(60, kNow) / 1ms, hesitation_after(1, 60) / 1ms),
+                          "Which is: 160");
 }
 
 }  // namespace

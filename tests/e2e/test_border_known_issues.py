@@ -5,6 +5,7 @@ import time
 import pytest
 
 from borders import CUSTOMER, NEAR_NORTH
+from customers import Customer, ip_packet
 from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_bgp_tables import INTERNET, borders, leaves_by, route
@@ -56,3 +57,42 @@ def test_an_encrypting_tunnel_carries_no_link_through_a_device_that_the_main_tab
     before = hosts[0].bytes_sent("pl0")
     time.sleep(1)
     expect_owed(hosts[0].bytes_sent("pl0") > before and a.port(2)["status"] != "down", False, True)
+
+
+@known_issue("0.9.0 leaves its host no routes that refuse the backbone's packets")
+def test_a_border_that_is_upgraded_from_0_9_0_gives_its_upstream_nothing_in_between(borders, released):
+    south = borders.routers["south"]
+    borders.add_prefixes("north", *INTERNET)
+    enter_at_south(borders)
+    south.stop()
+    south.bin_dir = released("0.9.0")
+    borders.start("south")
+    leaves_by(borders, "first")
+    wait_for(lambda: "lookup 1120500002" not in borders.hosts["south"].sh("ip rule"), "the older rules")
+    south.stop()
+    in_between = borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1)
+    south.bin_dir = None
+    borders.start("south")
+    leaves_by(borders, "first")
+    expect_owed(in_between, {}, {"second": 40})
+
+
+@known_issue("it looks the same as a packet that the router's last life delivered")
+def test_a_restarted_owner_serves_an_asymmetric_source_as_soon_as_any_other(network):
+    def is_refused(attempt):
+        first, asymmetric, last = (b"%s %d" % (word, attempt) for word in (b"first", b"asymmetric", b"last"))
+        b.stop()
+        b.start()
+        wait_for(lambda: sender.send(receiver.address, first) or first in receiver.received, "a way")
+        sender.send_raw(ip_packet("203.0.113.1", receiver.address, asymmetric) +
+                        ip_packet(sender.address, receiver.address, last))
+        receiver.wait_for(last)
+        return asymmetric not in receiver.received and b.counter("drops", "restarting") > 0
+
+    a, b, border = network.build("ab ac")
+    a.config["access"]["extra_sources"] = ["203.0.113.0/24"]
+    border.config["prefixes"].append("0.0.0.0/0")
+    network.start()
+    sender, receiver = Customer(a), Customer(b)
+    # A busy host may sleep through the second in which it is refused.
+    expect_owed(any(map(is_refused, range(5))), False, True)

@@ -57,9 +57,12 @@ def test_a_packet_that_returns_after_a_restart_is_not_delivered_again(network):
     border.kill()
     deadline = time.monotonic() + 0.5
     border.start()
+    copy = ip_packet(sender.address, receiver.address, b"once", ttl=62)
+    receiver.send_raw(copy)
     while time.monotonic() < deadline:
-        receiver.send_raw(ip_packet(sender.address, receiver.address, b"once", ttl=62))
+        receiver.send_raw(copy)
         time.sleep(0.01)
+    wait_for(lambda: border.counter("drops", "restarting") > 0, "a copy to be refused")
     assert copies_delivered(sender, receiver, receiver) == 1
 
 
@@ -123,9 +126,12 @@ def is_delivered_again_after_a_restart(network, source):
         while time.monotonic() < deadline:
             upstream.send_raw(ip_packet(source, receiver.address, payload, ttl=62))
             time.sleep(0.01)
+        is_refused = b.counter("drops", "restarting") > 0
+        wait_for(lambda: upstream.send(receiver.address, b"after " + payload, source) or
+                 b"after " + payload in receiver.received, "a later packet")
         if receiver.received.count(payload) > 1:
             return True
-        if sender is not upstream and b.counter("drops", "restarting") > 0:
+        if sender is not upstream and is_refused:
             return False
     assert sender is upstream, "it never came back in time"
     return False

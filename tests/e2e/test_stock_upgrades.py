@@ -1,6 +1,8 @@
 """What the IGP carried, upgraded boxes carry too. Hosts have only what docs/stock-routers.md gives them."""
 import contextlib
+import ctypes
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -9,6 +11,7 @@ import time
 import pytest
 
 from routers import wait_for
+from test_sentinel import sentinel_of
 from test_stock_routers import FIRST, SECOND, delivers, is_carried, model, run_from_page, stock, traffic
 
 pytestmark = pytest.mark.root
@@ -226,11 +229,15 @@ def test_a_firewalls_reload_leaves_a_frozen_boxs_traffic_with_the_igp(start):
     wait_for(lambda: way_of_customers(network) == "pl0", "the capture")
 
 
-def test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_box(start):
+@pytest.mark.parametrize("others", [0, 5001])
+def test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_box(start, others):
     network = start([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
     prefix = f"{stock.customer_address(stock.CARRIED, SECOND, 0)}/28"
     network.run_in(3, f"ip route add {prefix} dev cust1 metric 100")
+    network.run_in(3, "ip -batch -", "".join(f"route add 30.{n >> 8}.{n & 255}.0/24 dev cust1\n"
+                                             for n in range(others)))
     network.frrs[3].configure("router ospf", "redistribute kernel")
+    wait_for(lambda: network.run_in(FIRST, "ip route show root 30.0.0.0/8").count("\n") == others, "them")
     network.run_in(SECOND, "ip link set cust1 down")
     wait_for(lambda: "dev e0" in network.run_in(FIRST, f"ip route show {prefix}"), "the IGP to move it")
     wait_for(lambda: way_of_customers(network) == "e0", "the IGP's route", 2)
@@ -289,6 +296,45 @@ def test_a_box_with_many_routes_behind_a_discarding_default_resumes_at_once_and_
     router.wait()
     wait_for(lambda: not network.run_in(FIRST, "ip route show table all proto 112"), "the throws to go")
     assert "proto 112" not in network.run_in(FIRST, "ip rule")
+
+
+@contextlib.contextmanager
+def adopting_orphans():
+    """Linux would otherwise wake a stopped process whose parent ends."""
+    set_child_subreaper, prctl = 36, ctypes.CDLL(None).prctl
+    assert prctl(set_child_subreaper, ctypes.c_ulong(1)) == 0
+    try:
+        yield
+    finally:
+        prctl(set_child_subreaper, ctypes.c_ulong(0))
+
+
+def test_a_late_sentinel_removes_nothing_of_a_successor_that_has_made_its_own_device(make_network):
+    def has_bypass():
+        routes = network.run_in(FIRST, "ip route show table all proto 112")
+        return "throw 30.0.0.0/24 table 1120100001" in routes and "default dev pl0 table 1120100001" in routes
+
+    network = make_network([(1, 3, 10), (3, 2, 10)])
+    network.run_in(FIRST, "ip -batch -", "route add unreachable default\nroute add 30.0.0.0/24 dev e0\n")
+    upgrade(network, FIRST, lambda text: network.run_in(FIRST, "ip link del pl0") + patient(text))
+    upgrade(network, SECOND, lambda text: patient(text).replace('["172', '["0.0.0.0/0", "172'))
+    wait_for(has_bypass, "the routes")
+    sentinel = sentinel_of(network.plantainds[FIRST])
+    with adopting_orphans():
+        os.kill(sentinel, signal.SIGSTOP)
+        network.plantainds[FIRST].kill()
+        network.plantainds[FIRST].wait()
+    try:
+        network.start_plantaind(FIRST)
+        wait_for(has_bypass, "the successor's routes")
+        network.plantainds[FIRST].send_signal(signal.SIGSTOP)  # Or it would put them back.
+        os.kill(successors := sentinel_of(network.plantainds[FIRST]), signal.SIGSTOP)
+    finally:
+        os.kill(sentinel, signal.SIGCONT)
+        status = os.waitpid(sentinel, 0)[1]
+    was_spared = has_bypass()
+    os.kill(successors, signal.SIGCONT)
+    assert status == 0 and was_spared
 
 
 def start_ospf3(network, router):

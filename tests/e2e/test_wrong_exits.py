@@ -40,24 +40,32 @@ def wait_until_discarded(borders, destinations=NEAR_NORTH):
 
 
 def test_an_owner_that_stops_and_starts_leaves_nothing_to_another_borders_upstream(borders):
+    """Its prefixes are held for a second, so a packet may leave by south only if it is away for longer."""
     def restart():
         borders.routers["north"].stop()
-        stopped = time.monotonic()
         time.sleep(0.2)
         borders.start("north")
-        wait_for(lambda: any(each["dst"] == "10.255.0.1" for each in borders.routes("south", 101)), "north")
-        gaps.append(time.monotonic() - stopped)
+
+    def has_north():
+        return borders.routers["south"].ask("status")["install_table"]["routes"] == 6
 
     borders.add_prefixes("north", *INTERNET)
     enter_at_south(borders)
-    gaps = []
-    for _ in range(5):
-        leaves_by(borders, "first")
-        reached = upstreams_during(borders, restart)
-        # Its prefixes are held for a second from just before it ends, which a busy host can exceed.
-        if reached == {"first"} or gaps[-1] < 0.85:
-            break
-    assert reached == {"first"}
+    leaves_by(borders, "first")
+    wait_for(has_north, "north's routes")
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        last_seen, restarting = time.monotonic(), pool.submit(restart)
+        while True:
+            asked, is_over = time.monotonic(), restarting.done()
+            if has_north():
+                last_seen = asked
+                if is_over:
+                    break
+            for ends in zip(CUSTOMER, NEAR_NORTH):
+                reached = borders.send("customer", *ends, patience=0.01)
+                assert "second" not in reached or time.monotonic() > last_seen + 0.9
+            assert time.monotonic() < last_seen + 30
+        restarting.result()
     leaves_by(borders, "first")
 
 
