@@ -21,12 +21,14 @@ namespace {
 // In packets. The device should hold about as many through a stall as the sockets do.
 constexpr int kStockQueueLength = 500;
 constexpr int kQueueLength = 2000;
+// All that enters can fall to one worker, as a tunnel does, so each queue holds what several would share.
+constexpr int kMostQueuesWorth = 8;
 
 // An unprivileged router may use a device that was made for it, and then that must be up already.
-void try_to_bring_up(ifreq request) {
+void try_to_bring_up(ifreq request, int queues) {
   const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   if (::ioctl(socket.get(), SIOCGIFTXQLEN, &request) == 0 && request.ifr_qlen == kStockQueueLength) {
-    request.ifr_qlen = kQueueLength;
+    request.ifr_qlen = kQueueLength * std::min(queues, kMostQueuesWorth);
     ::ioctl(socket.get(), SIOCSIFTXQLEN, &request);
   }
   if (::ioctl(socket.get(), SIOCGIFFLAGS, &request) < 0) return;
@@ -47,7 +49,8 @@ std::string cause_of(int error, const std::string& name, bool is_one_of_several)
   return error == EPERM ? ": it belongs to another user or group" : "";
 }
 
-FileDescriptor open_queue(const std::string& name, bool is_one_of_several) {
+FileDescriptor open_queue(const std::string& name, int queues) {
+  const bool is_one_of_several = queues > 1;
   const std::string failure = "cannot open the TUN device " + name;
   if (name.empty() || name.size() >= IFNAMSIZ)
     throw std::system_error(ENAMETOOLONG, std::generic_category(), failure);
@@ -64,7 +67,7 @@ FileDescriptor open_queue(const std::string& name, bool is_one_of_several) {
   // A device that outlived another program keeps that program's header size.
   const int header_size = sizeof(OffloadHeader);
   checked(::ioctl(queue.get(), TUNSETVNETHDRSZ, &header_size), failure);
-  try_to_bring_up(request);
+  try_to_bring_up(request, queues);
   return queue;
 }
 
@@ -105,17 +108,17 @@ void TunDevice::open() {
     throw std::system_error(EBUSY, std::generic_category(),
                             "cannot open the TUN device " + name_ + ": another program has it open");
   }
-  const bool has_several = handed_over_.size() > 1;
-  FileDescriptor first = open_queue(name_, has_several);
+  const int workers = static_cast<int>(handed_over_.size());
+  FileDescriptor first = open_queue(name_, workers);
   const bool takes_joined_udp = offer_offloads(first) && cuts_frames_for_tunnels();
-  const bool is_steered = has_several && steer_by_flow(first, name_);
+  const bool is_steered = workers > 1 && steer_by_flow(first, name_);
   if (int filter = filter_.program().get(); filter >= 0)
     checked(::ioctl(first.get(), TUNSETFILTEREBPF, &filter), "cannot count the frames of " + name_);
   std::vector<TunQueue::Ends> queues(handed_over_.size());
   for (std::size_t worker = 0; worker < queues.size(); ++worker) {
     FileDescriptor& end = worker == 0 || is_steered ? queues[worker].reading : queues[worker].writing;
     end = worker > 0 && is_steered
-              ? open_queue(name_, true)
+              ? open_queue(name_, workers)
               : FileDescriptor(checked(::fcntl(first.get(), F_DUPFD_CLOEXEC, 0), "cannot share " + name_));
     queues[worker].takes_joined_udp = takes_joined_udp;
   }

@@ -92,8 +92,8 @@ def test_an_error_goes_back_the_way_that_its_packet_came(network):
     assert "Net Unreachable" in host.sh("ping -n -c1 -W10 -I 10.9.0.1 10.77.0.1 || true")
 
 
-def flood_a_paused_router(network, queue_length=None):
-    host, router = Host(network), network.add("a", access={"tun": "pl0"})
+def flood_a_paused_router(network, queue_length=None, **settings):
+    host, router = Host(network), network.add("a", access={"tun": "pl0"}, **settings)
     host.start(router)
     if queue_length:
         host.sh(f"ip link set pl0 txqueuelen {queue_length}")
@@ -113,6 +113,10 @@ def test_what_overflows_its_queue_is_counted(network):
 
 def test_a_queue_as_long_as_a_stalls_packets_loses_none(network):
     assert flood_a_paused_router(network, queue_length=10_100).counter("io", "access_overflow") == 0
+
+
+def test_one_pair_of_hosts_has_as_much_room_as_all_workers_would_give_it(network):
+    assert flood_a_paused_router(network, workers=6).counter("io", "access_overflow") == 0
 
 
 def pause_in_a_request(router):
