@@ -47,9 +47,12 @@ void Access::note_tun_empty(Instant when) {
 Access::Read Access::read_tun(Instant now, const Accept& accept) {
   if (tun_->descriptor() < 0) take_new_queue();
   const DeviceBacklog::Queue queue{tun_capacity(), device_->filter().offered_to(worker_)};
-  const TunQueue::Read read = tun_backlog_.must_discard(queue, now)
-                                  ? tun_->discard()
-                                  : tun_->read([&](MutableByteView packets) { admit(packets, accept); });
+  const auto take = [&](MutableByteView packets) { admit(packets, accept); };
+  const bool must_discard = tun_backlog_.must_discard(queue, now);
+  const std::size_t to_search = must_discard ? 0 : tun_backlog_.frames_to_search(queue, now);
+  if (to_search > 0 && tun_->read_to_the_end(to_search, take))
+    tun_backlog_.note_end(tun_->frames_read(), now);
+  const TunQueue::Read read = must_discard ? tun_->discard() : tun_->read(take);
   tun_backlog_.note_taken(tun_->frames_taken());
   if (!read.has_more) tun_backlog_.note_empty(now);
   keep_places();

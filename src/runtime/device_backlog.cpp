@@ -56,6 +56,20 @@ void DeviceBacklog::note_taken(std::uint64_t frames) {
   }
 }
 
+// Only as many as are soon read, since the device fills again behind them.
+std::size_t DeviceBacklog::frames_to_search(const Queue& queue, Instant now) {
+  if (queue.frames_offered || stands_since_ == kNever || longest_wait(now) < kLongestWaitToEnter / 2 ||
+      now < std::max(searched_, stands_since_) + kLongestWaitToEnter / 8)
+    return 0;
+  searched_ = now;
+  return std::size_t(timely_length_);
+}
+
+void DeviceBacklog::note_end(std::uint64_t frames, Instant when) {
+  std::erase_if(marks_, [&](const Mark& mark) { return mark.most_queued >= std::int64_t(frames); });
+  marks_.push_back({when, std::int64_t(frames)});
+}
+
 void DeviceBacklog::note_empty(Instant when) {
   taken_until_ = discards_until_ = when;
   likely_never_queued_ = never_queued_ = offered_ - taken_;

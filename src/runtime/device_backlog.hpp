@@ -26,6 +26,11 @@ class DeviceBacklog {
   // Say after it how many of the queue's frames are gone, from its very first on.
   void note_taken(std::uint64_t frames);
   void note_empty(Instant when);
+  // A queue that nothing counts may seem old only since it is never empty. Before it is discarded for that,
+  // the reader should look for its end among so many frames. 0 if not now.
+  std::size_t frames_to_search(const Queue& queue, Instant now);
+  // No more than these had been queued by then, from the very first on.
+  void note_end(std::uint64_t frames, Instant when);
 
   Duration longest_wait(Instant now) const { return now - taken_until_; }
   // While the queue stands, and a little longer, its last places are kept for what is not the overload's
@@ -50,6 +55,7 @@ class DeviceBacklog {
   Instant discards_until_{};
   Instant stands_since_ = kNever;  // The first read since it was empty.
   Instant keeps_places_until_{};
+  Instant searched_{};
   std::int64_t offered_ = 0;
   std::int64_t taken_ = 0;
   std::int64_t never_queued_ = 0;         // Of those offered, at least.

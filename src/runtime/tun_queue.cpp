@@ -49,14 +49,17 @@ void TunQueue::finish(const OffloadHeader& header, MutableByteView packet, const
 
 // Voice cannot pass long frames in the device's queue, but it can here. They leave the cache as they wait, so
 // this is done only while there is voice.
-void TunQueue::read_ahead(const Accept& accept) {
-  if (!has_voice()) return;
-  for (std::size_t room = kMostAhead - ahead_.size(); room > 0; --room) {
+void TunQueue::let_voice_pass(const Accept& accept) {
+  if (has_voice()) read_ahead(kMostAhead, accept);
+}
+
+bool TunQueue::read_ahead(std::size_t most, const Accept& accept) {
+  for (std::size_t held = ahead_.size(); held < most; ++held) {
     if (spare_memory_.empty()) spare_memory_.emplace_back(kReadSize);
     OffloadHeader header;
     const std::optional<MutableByteView> packet =
         read_frame(spare_memory_.back().data() + sizeof header, header);
-    if (!packet) return;
+    if (!packet) return true;
     if (is_expedited(*packet)) {
       finish(header, *packet, accept);
     } else {
@@ -64,6 +67,12 @@ void TunQueue::read_ahead(const Accept& accept) {
       spare_memory_.pop_back();
     }
   }
+  return false;
+}
+
+bool TunQueue::read_to_the_end(std::size_t most, const Accept& accept) {
+  most = std::min(most, kMostInAShortQueue);
+  return has_memory_to_spare(most * kReadSize) && read_ahead(most, accept);
 }
 
 void TunQueue::take_frame_ahead(const Accept& accept) {
@@ -71,7 +80,7 @@ void TunQueue::take_frame_ahead(const Accept& accept) {
   ahead_.pop_front();
   finish(frame.header, frame.packet, accept);
   spare_memory_.push_back(std::move(frame.memory));
-  if (frame.header.segmentation != OffloadHeader::Segmentation::kNone) read_ahead(accept);
+  if (frame.header.segmentation != OffloadHeader::Segmentation::kNone) let_voice_pass(accept);
 }
 
 // Ordinary packets are gathered, since a large table is searched far more quickly for many at once.
@@ -91,7 +100,7 @@ TunQueue::Read TunQueue::read(const Accept& accept) {
     if (!is_ordinary && gathered > 0) accept({start, gathered});
     const Accept gather = [&](MutableByteView packet) { gathered += packet.size(); };
     finish(header, *frame, is_ordinary ? gather : accept);
-    if (!is_ordinary) return read_ahead(accept), read;
+    if (!is_ordinary) return let_voice_pass(accept), read;
   }
   if (gathered > 0) accept({start, gathered});
   return read;

@@ -45,6 +45,8 @@ class TunQueue {
   Read read(const Accept& accept);
   // Drops a batch of frames, and counts their packets as stale. It is far quicker than read().
   Read discard();
+  // Reads ahead until the device is empty. False if that takes more frames, or more memory than it may have.
+  bool read_to_the_end(std::size_t most, const Accept& accept);
   std::uint64_t frames_read() const { return frames_read_; }
   // Then read() has more, whatever the descriptor says.
   bool has_read_ahead() const { return !ahead_.empty(); }
@@ -59,6 +61,7 @@ class TunQueue {
  private:
   static constexpr std::size_t kReadSize = sizeof(OffloadHeader) + kMaxOffloadedPacket;
   static constexpr std::size_t kMostGathered = 16 << 10;
+  static constexpr std::size_t kMostInAShortQueue = 2048;  // Up to 128 MiB.
 
   static constexpr Duration kVoiceLasts = 100ms;  // Several of a call's packets.
 
@@ -72,7 +75,9 @@ class TunQueue {
   std::optional<MutableByteView> read_frame(std::uint8_t* to, OffloadHeader& header,
                                             std::size_t most = kReadSize);
   void finish(const OffloadHeader& header, MutableByteView packet, const Accept& accept);
-  void read_ahead(const Accept& accept);
+  void let_voice_pass(const Accept& accept);
+  // True if it has emptied the device.
+  bool read_ahead(std::size_t most, const Accept& accept);
   void take_frame_ahead(const Accept& accept);
   bool is_busy() const { return was_busy_ || delivered_ >= kBusyPackets; }
   void write_all();

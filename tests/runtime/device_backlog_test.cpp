@@ -1,6 +1,5 @@
 #include "runtime/device_backlog.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -25,6 +24,9 @@ struct Device {
   void work_for(Duration time, Duration each_frame) {
     for (const Instant end = now + time; now < end;) {
       const bool discards = backlog.must_discard({capacity, offered}, now);
+      if (const std::size_t most = discards ? 0 : backlog.frames_to_search({capacity, offered}, now);
+          arrivals.size() < most)
+        backlog.note_end(admitted + discarded + arrivals.size(), now);
       if (arrivals.empty()) {
         backlog.note_empty(now);
       } else {
@@ -120,9 +122,21 @@ TEST(DeviceBacklog, AStallDoesNotShortenTheQueue) {
   EXPECT_EQ(device.offered, (device.next_arrival - Instant{1h}) / 100us);
 }
 
-TEST(DeviceBacklog, StillDiscardsAShortQueueInAVeryLongDeviceThatIsNotCounted) {
-  const std::size_t discarded = discarded_from_a_short_queue(30'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discarded, 0U), "discarded");
+TEST(DeviceBacklog, AShortQueueIsKeptInAVeryLongDeviceThatIsNotCounted) {
+  EXPECT_EQ(discarded_from_a_short_queue(30'000), 0U);
+}
+
+TEST(DeviceBacklog, FindingAShortQueuesEndAdmitsNothingOldAfterAStall) {
+  for (Duration before_stall = 400ms; before_stall < 1200ms; before_stall += 30ms) {
+    for (const Duration stall : {300ms, 600ms, 890ms}) {
+      Device device{.capacity = 30'000, .between_arrivals = 80us};
+      device.pass(100ms);
+      device.work_for(before_stall, 80us);
+      device.pass(stall);
+      device.work_for(1s, 80us);
+      EXPECT_LE(device.longest_wait, kLongestWaitToEnter);
+    }
+  }
 }
 
 TEST(DeviceBacklog, AWorkerThatCatchesUpAfterAShortStallLosesNothing) {

@@ -330,6 +330,23 @@ TEST_P(Tun, TheMemoryOfFramesThatWereReadAheadIsFreedThoughVoiceGoesOn) {
   EXPECT_LT(resident_bytes() + (3 << 20), before);
 }
 
+TEST_P(Tun, ASearchForTheQueuesEndKeepsItsOrderAndSaysWhetherItGotThere) {
+  std::vector<Bytes> sent;
+  for (std::uint32_t i = 0; i < 20; ++i) {
+    const Bytes frame = deliver({sent.emplace_back(datagram(1, i))}).at(0);
+    checked(::write(kernel.get(), frame.data(), frame.size()), "write");
+  }
+  std::vector<Bytes> packets;
+  const auto accept = [&](ByteView packet) { packets.emplace_back(packet.begin(), packet.end()); };
+  EXPECT_FALSE(queue->read_to_the_end(15, accept));
+  EXPECT_FALSE(queue->read_to_the_end(10, accept));
+  EXPECT_TRUE(queue->read_to_the_end(30, accept));
+  EXPECT_EQ(queue->frames_read(), 20U);
+  EXPECT_EQ(queue->frames_taken(), 0U);
+  while (queue->read(accept).has_more) continue;
+  EXPECT_TRUE(packets == sent);
+}
+
 TEST_P(Tun, ARejectedJoinedWriteIsRepeatedASegmentAtATime) {
   std::vector<Bytes> segments;
   for (std::uint32_t i = 0; i < 3; ++i) segments.push_back(segment(i));
