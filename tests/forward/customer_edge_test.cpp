@@ -247,20 +247,59 @@ TEST(RecentDeliveries, ABurstIsAllKnownThoughAnotherWorkerFreesTheLastOnesMemory
   }
 }
 
-TEST_F(Edge, StillDeliversAPacketAgainWhoseWayBackTakesOverTwoSeconds) {
-  advertise(1, "0.0.0.0/0");
-  const auto copies_after = [&](Duration in_ingress, Duration in_transit) {
+struct WayBack : Edge {
+  WayBack() { advertise(1, "0.0.0.0/0"); }
+
+  // Of a packet that its customer keeps for 900 ms, and then hands in at another router.
+  std::size_t copies_after(Duration in_ingress, Duration in_fibre, Duration in_transit) {
     EXPECT_THAT(offer(2, packet_between("10.2.0.1", "10.3.0.1")), ElementsAre(3));
     Bytes back = delivered();
     network.deliveries.clear();
-    network.run_for(900ms + in_ingress + in_transit);
-    network.at(1).inject(back, in_ingress + in_transit);
+    network.run_for(900ms + in_ingress + in_fibre + in_transit);
+    network.at(1).inject(back, in_ingress);
+    network.flush();
+    for (const auto& next : std::exchange(network.in_flight, {}))
+      network.at(next.to).receive_burst(next.datagram, next.datagram.size(), next.tos, in_transit);
     network.run_for(3s);
     return network.deliveries.size();
-  };
-  EXPECT_EQ(copies_after(800ms, 0ms), 0U);
-  const std::size_t copies = copies_after(800ms, 700ms);
+  }
+};
+
+TEST_F(WayBack, BringsNoCopyHoweverLongItWaitsToBeRead) {
+  for (const Duration in_ingress : {0ms, 150ms, 500ms, 800ms}) {
+    for (const Duration in_transit : {0ms, 150ms, 500ms, 700ms, 950ms})
+      EXPECT_EQ(copies_after(in_ingress, 0ms, in_transit), 0U) << in_ingress / 1ms << ' ' << in_transit / 1ms;
+  }
+  EXPECT_EQ(network.drops(1, PacketDrop::kTooLate), 0U);
+  EXPECT_EQ(network.drops(2, PacketDrop::kTooLate), 6U);
+}
+
+TEST_F(WayBack, StillBringsACopyIfItIsLongInFibre) {
+  const std::size_t copies = copies_after(0ms, 300ms, 0ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copies, 0U), "copies");
+}
+
+TEST_F(Edge, APacketIsKnownForAboutAsMuchLongerAsItHasWaited) {
+  advertise(1, "0.0.0.0/0");
+  const auto is_delivered_again = [&](Duration kept, Duration waited) {
+    network.run_for(3s);
+    EXPECT_THAT(offer(2, packet_between("10.2.0.1", "10.3.0.1")), ElementsAre(3));
+    Bytes again = delivered();
+    network.deliveries.clear();
+    network.run_for(kept + waited);
+    network.at(1).inject(again, waited);
+    network.run();
+    return !network.deliveries.empty();
+  };
+  for (Duration waited = 50ms; waited <= 900ms; waited += 50ms)
+    EXPECT_FALSE(is_delivered_again(990ms, waited)) << waited / 1ms;
+  for (const Duration waited : {50ms, 120ms, 200ms}) EXPECT_TRUE(is_delivered_again(1300ms, waited));
+}
+
+TEST_F(Edge, AnIdleEgressWakesForEachTickOfItsMemory) {
+  EXPECT_THAT(offer(1, packet_between("10.1.0.1", "10.3.0.1")), ElementsAre(3));
+  network.run_for(590ms);
+  EXPECT_LE(network.at(3).advance(), Instant{1h} + 600ms);
 }
 
 TEST_F(Edge, ASendersExactRepeatsAllArrive) {
@@ -325,8 +364,8 @@ TEST(RecentDeliveries, OnlyAPacketThatHasWaitedIsKnownForTwoSeconds) {
   deliveries.add(with_ttl(back, 7), false);
   for (Duration time = RecentDeliveries::kTick; time < 3s; time += RecentDeliveries::kTick) {
     deliveries.age(Instant{time});
-    EXPECT_EQ(deliveries.fall_in_ttl(deliveries.print(back), false), time <= 1s ? 2U : 0U) << time / 1ms;
-    EXPECT_EQ(deliveries.fall_in_ttl(deliveries.print(back), true), time <= 2s ? 2U : 0U) << time / 1ms;
+    EXPECT_EQ(deliveries.fall_in_ttl(deliveries.print(back), 0s), time <= 1s ? 2U : 0U) << time / 1ms;
+    EXPECT_EQ(deliveries.fall_in_ttl(deliveries.print(back), 1s), time <= 2s ? 2U : 0U) << time / 1ms;
   }
 }
 

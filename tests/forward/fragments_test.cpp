@@ -229,6 +229,29 @@ TEST(FragmentOrder, APieceThatHasWaitedOnAnEarlierLinkWaitsLessAndPassesNoOther)
   EXPECT_EQ(passed, 2U);
 }
 
+TEST(FragmentOrder, PiecesWaitForARepairOnEveryLinkIfTheyStillArriveWithinASecond) {
+  for (int links = 2; links <= 6; ++links) {
+    for (const Duration in_fibre : {200ms, 300ms, 400ms, 500ms}) {
+      const Duration round_trip = 2 * in_fibre / links;
+      const Duration repair = round_trip + 5ms;
+      const Instant start{1h};
+      const auto pass = [](ByteView, const Crossing&) {};
+      Duration waited{};
+      for (int link = 0; link < links; ++link) {
+        FragmentOrder order;
+        order.hold({}, {.begins_in = 1}, true, start, pass, waited, round_trip);
+        const Instant deadline = order.age(start, pass);
+        if (deadline != kNever) waited += std::min(deadline - start, repair);
+      }
+      if (in_fibre <= 300ms) {
+        EXPECT_EQ(waited, links * repair) << links << " links, " << in_fibre / 1ms << " ms";
+      } else if (links == 2) {
+        EXPECT_LE(waited + in_fibre, 1010ms) << in_fibre / 1ms << " ms";
+      }
+    }
+  }
+}
+
 // Linux then gives the repaired piece's datagram up. Waiting would make all the others over a second late.
 TEST(FragmentOrder, StillLetsPiecesPassARepairOnASecondLongLink) {
   FragmentOrder order;
@@ -237,7 +260,7 @@ TEST(FragmentOrder, StillLetsPiecesPassARepairOnASecondLongLink) {
   const Instant start{1h};
   const Duration round_trip = 400ms;
   for (std::uint64_t counter = 2; counter < 100; ++counter)
-    order.hold({}, {.begins_in = counter}, true, start, pass, round_trip);
+    order.hold({}, {.begins_in = counter}, true, start, pass, round_trip, round_trip);
   order.age(start + round_trip, pass);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(passed_the_gap, 64U), "passed_the_gap");
 }

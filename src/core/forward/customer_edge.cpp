@@ -112,8 +112,8 @@ Instant CustomerEdge::age(Instant now) {
   refill_at_ = allowance_.is_full() ? kNever : std::min(refill_at_, now + kIcmpRefill);
   if (!table_.edge || table_.edge->deliveries().empty()) return refill_at_;
   RecentDeliveries& deliveries = table_.edge->deliveries();
-  if (deliveries.is_due_to_age(now)) deliveries.age(now, now - std::min(shell_.all_read_until(), now));
-  return std::min(refill_at_, now + RecentDeliveries::kTick);
+  if (now >= deliveries.due_to_age()) deliveries.age(now, now - std::min(shell_.all_read_until(), now));
+  return std::min(refill_at_, deliveries.due_to_age());
 }
 
 }  // namespace plantain

@@ -49,11 +49,11 @@ class CustomerEdge {
   }
 
   // Why it may not leave here, or kNone once it has been remembered.
-  PacketDrop register_delivery(const Leaving& leaving, bool is_delayed) {
+  PacketDrop register_delivery(const Leaving& leaving, Duration delay) {
     if (!leaving.owned.destination &&
         !table_.prefixes->may_be_exit_for(destination_of(leaving.packet.bytes), *table_.routes))
       return PacketDrop::kForeignDestination;
-    if (has_gone_round(leaving.packet, is_delayed)) return PacketDrop::kHandedBack;
+    if (has_gone_round(leaving.packet, delay)) return PacketDrop::kHandedBack;
     const bool has_room =
         !table_.edge || table_.edge->deliveries().add(leaving.packet, may_enter_here(leaving));
     return has_room ? PacketDrop::kNone : PacketDrop::kQueueFull;
@@ -179,8 +179,8 @@ class CustomerEdge {
 
   // The router by which it entered again has lowered its TTL, and so has the host, if that routed it. After a
   // smaller fall it can only be its sender's repeat.
-  bool has_gone_round(const PrintedPacket& packet, bool is_delayed) const {
-    const unsigned fall = table_.edge ? table_.edge->deliveries().fall_in_ttl(packet, is_delayed) : 0;
+  bool has_gone_round(const PrintedPacket& packet, Duration delay) const {
+    const unsigned fall = table_.edge ? table_.edge->deliveries().fall_in_ttl(packet, delay) : 0;
     return fall > 1 || (fall == 1 && !shell_.is_routed_by_host(packet.bytes));
   }
 

@@ -94,7 +94,7 @@ class Forwarder::Engine {
     const auto handle = [this](ByteView bytes, const Crossing& crossing) {
       take_record(true, bytes, crossing);
     };
-    note_input_wait(waited);
+    input_wait_ = if_notable(waited);
     departures_.begin(datagrams);
     do {  // An empty one is counted too.
       const ByteView datagram = datagrams.first(std::min(segment_size, datagrams.size()));
@@ -102,15 +102,17 @@ class Forwarder::Engine {
       if (!order_.empty()) order_.release(progress, links_.now(), take_ordered_);
       datagrams = datagrams.subspan(datagram.size());
     } while (!datagrams.empty());
+    input_wait_ = 0ns;
     departures_.end();
     deliver_departures();
   }
 
   [[gnu::flatten]] void inject(MutableByteView packets, Duration waited) {
-    note_input_wait(waited);
+    input_wait_ = if_notable(waited);
     edge_.admit(packets, [this](ByteView packet, RouterId egress, std::optional<Stamp>* kept) {
       originate_packet(packet, egress, kept);
     });
+    input_wait_ = 0ns;
   }
 
   void send_probe(const Probe& probe) {
@@ -146,9 +148,7 @@ class Forwarder::Engine {
     });
   }
 
-  void note_input_wait(Duration waited) {
-    input_flags_ = waited >= kNotableWait ? RecordHeader::kDelayed : 0;
-  }
+  static Duration if_notable(Duration wait) { return wait >= kNotableWait ? wait : 0ns; }
 
   void take_record(bool may_hold, ByteView bytes, const Crossing& crossing) {
     Record record;
@@ -159,8 +159,8 @@ class Forwarder::Engine {
       record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing);
     if (record.header.kind == RecordKind::kLinkReport) return courier_.carry(record);
     count_in(crossing.port, record.payload);
-    record.header.flags |= input_flags_;
-    if (crossing.repair_delay > 0ns) record.header.add_wait(crossing.repair_delay);
+    if (const Duration wait = crossing.repair_delay + (may_hold ? input_wait_ : 0ns); wait > 0ns)
+      record.header.add_wait(wait);
     signal_if_due(record);
     if (is_steerable(record)) steer(record, PacketTotal::kStampedInTransit);
     forward(record, {crossing.port, Downgrade{record.header.mark}});
@@ -171,8 +171,11 @@ class Forwarder::Engine {
            is_ipv4(record.payload);
   }
 
-  [[gnu::noinline]] void keep_in_order(ByteView bytes, const Crossing& crossing, Duration waited) {
-    order_.hold(bytes, crossing, !is_short_of_memory_, links_.now(), take_ordered_, waited);
+  [[gnu::noinline]] void keep_in_order(ByteView bytes, Crossing crossing, Duration waited) {
+    crossing.repair_delay += input_wait_;
+    const Duration round_trip =
+        1us * links_.figures(crossing.port)->gauges(LinkGauge::kRoundTripMicroseconds);
+    order_.hold(bytes, crossing, !is_short_of_memory_, links_.now(), take_ordered_, waited, round_trip);
   }
 
   void count_in(PortNumber port, ByteView packet) {
@@ -182,7 +185,8 @@ class Forwarder::Engine {
 
   void originate_packet(ByteView packet, RouterId egress, std::optional<Stamp>* kept = nullptr) {
     counters_.demands.add(egress, packet.size());
-    Record record{{.egress = egress, .flags = input_flags_}, {}, packet};
+    Record record{{.egress = egress}, {}, packet};
+    if (input_wait_ > 0ns) record.header.add_wait(input_wait_);
     begin(record);
     signal_if_due(record);
     if (is_steerable(record)) steer(record, PacketTotal::kStamped, kept);
@@ -458,7 +462,8 @@ class Forwarder::Engine {
       }
     }
     if (!account_for(record, arrival, decision)) return;
-    if (queue->is_guarded) record.header.flags |= RecordHeader::kDelayed;
+    if (queue->is_guarded && 2 * queue->stream.queue_delay(links_.now()) >= kNotableWait)
+      record.header.flags |= RecordHeader::kDelayed;
     counters_.passed_on.add(is_customers && arrival.port != PortNumber::kNone);
     if (settings_.links.has_strands) {
       const bool has_flow = is_customers && ip_packet_size(record.payload) != 0;
@@ -532,8 +537,13 @@ class Forwarder::Engine {
   PacketDrop register_delivery(const Record& record, const CustomerEdge::Leaving& leaving) {
     if (table_.edge && record.header.hops != 0 && table_.edge->poses_as_host(record.payload))
       return PacketDrop::kForeignSource;
-    const bool is_delayed = (record.header.flags & RecordHeader::kDelayed) != 0 || record.header.waited != 0;
-    return edge_.register_delivery(leaving, is_delayed && record.header.hops != 0);
+    return edge_.register_delivery(leaving, record.header.hops != 0 ? delay_of(record.header) : 0ns);
+  }
+
+  // A repair takes a round trip, so half as much again allows for its link's length.
+  static Duration delay_of(const RecordHeader& header) {
+    const bool is_unknown = (header.flags & RecordHeader::kDelayed) != 0;
+    return is_unknown ? RecentDeliveries::kLongestDelay : header.waited * RecordHeader::kWaitedUnit * 3 / 2;
   }
 
   void deliver(const Record& record, Arrival arrival, const CustomerEdge::Leaving& leaving) {
@@ -604,7 +614,7 @@ class Forwarder::Engine {
   unsigned routed_to_sample_ = 1;
   Instant waiting_due_ = kNever;
   bool is_short_of_memory_ = false;
-  std::uint8_t input_flags_ = 0;  // For all that is being received or injected.
+  Duration input_wait_{};  // Of what is being read.
   FragmentAdmission fragments_;
   FragmentOrder order_;
   const std::function<void(ByteView, const Crossing&)> take_ordered_ =

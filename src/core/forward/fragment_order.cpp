@@ -6,12 +6,22 @@ namespace {
 // Deadlines that fall by little are not passed forward, so that each record's is lowered only a few times.
 constexpr Duration kDeadlineSlack = 20ms;
 
+// The links so far are at least half as long as the waits for their repairs, so those may take two thirds of
+// the time. The earlier links are also taken to be as long as this one.
+Duration longest_wait(Duration waited_before, Duration round_trip) {
+  constexpr Duration kInTime = 1s - 2 * kDeadlineSlack;
+  const Duration on_any_links = FragmentOrder::kLongestWait - 2 * waited_before;
+  if (round_trip == 0ns) return on_any_links;
+  const Duration in_fibre = (std::max(waited_before, round_trip) + round_trip) / 2;
+  return std::max(on_any_links, kInTime - std::max(in_fibre, kInTime / 3) - waited_before);
+}
+
 }  // namespace
 
 void FragmentOrder::hold(ByteView record, const Crossing& crossing, bool may_grow, Instant now, Pass pass,
-                         Duration waited_before) {
+                         Duration waited_before, Duration round_trip) {
   Held held{{record.begin(), record.end()}, crossing, now};
-  const Instant deadline = held.deadline = held.but_for_repair() + kLongestWait - 2 * waited_before;
+  const Instant deadline = held.deadline = held.but_for_repair() + longest_wait(waited_before, round_trip);
   bytes_ += held.size();
   Stream& stream = streams_[crossing.progress.stream];
   auto ahead = stream.waiting.emplace(std::pair(crossing.begins_in, crossing.is_joined), std::move(held));

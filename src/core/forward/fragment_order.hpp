@@ -14,7 +14,7 @@ namespace plantain {
 
 class FragmentOrder {
  public:
-  // One repair on the longest link. Waits on earlier links count double against it, for those links' length.
+  // One repair on the longest link. Waits on earlier links count against it, and so does their length.
   static constexpr Duration kLongestWait = 700ms;
   static constexpr std::size_t kMostBytes = 16 << 20;
 
@@ -25,9 +25,9 @@ class FragmentOrder {
   bool must_hold(const Crossing& crossing) const {
     return crossing.has_passed_a_gap() || (!empty() && streams_.contains(crossing.progress.stream));
   }
-  // Without room, the record leaves at once, among all of its stream.
+  // Without room, the record leaves at once, among all of its stream. `round_trip` is this link's, if known.
   void hold(ByteView record, const Crossing& crossing, bool may_grow, Instant now, Pass pass,
-            Duration waited_before = {});
+            Duration waited_before = {}, Duration round_trip = {});
   void release(StreamProgress progress, Instant now, Pass pass);
   // Returns when to call again, if ever.
   Instant age(Instant now, Pass pass);

@@ -177,11 +177,11 @@ bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, std::uint8_t 
   return true;
 }
 
-[[gnu::flatten]] int RecentDeliveries::highest_ttl(std::uint64_t print, bool is_delayed) const {
+[[gnu::flatten]] int RecentDeliveries::highest_ttl(std::uint64_t print, Duration delay) const {
   int highest = -1;
   for_each_table_in_use([&](unsigned table) {
     for_each_entry_of(print, table, [&](const Place& own) {
-      if (is_delayed || is_fresh(tick_in(own.seen))) highest = std::max<int>(highest, ttl_in(own.seen));
+      if (is_fresh(tick_in(own.seen), delay)) highest = std::max<int>(highest, ttl_in(own.seen));
     });
   });
   return highest;
@@ -203,11 +203,11 @@ bool RecentDeliveries::add(const PrintedPacket& packet, bool may_enter_here) {
 
 // The TTL with which it was delivered. A host may have cut it anew, with a new identification, so a first
 // fragment that is known makes its siblings known too.
-int RecentDeliveries::recognise(const PrintedPacket& packet, bool is_delayed) {
+int RecentDeliveries::recognise(const PrintedPacket& packet, Duration delay) {
   const ByteView bytes = packet.bytes;
-  const int ttl = highest_ttl(packet.print, is_delayed);
+  const int ttl = highest_ttl(packet.print, delay);
   if (!may_be_fragment(bytes)) return ttl;
-  if (is_later_fragment(bytes)) return std::max(ttl, highest_ttl(siblings_print(bytes, seed_), is_delayed));
+  if (is_later_fragment(bytes)) return std::max(ttl, highest_ttl(siblings_print(bytes, seed_), delay));
   if (ttl >= 0 && transport_of(bytes).is_fragment) put(siblings_print(bytes, seed_), ttl);
   return ttl;
 }
@@ -229,8 +229,8 @@ bool RecentDeliveries::is_handed_back(const PrintedPacket& packet) {
   return is_back;
 }
 
-unsigned RecentDeliveries::fall_in_ttl(const PrintedPacket& packet, bool is_delayed) {
-  return std::max(recognise(packet, is_delayed) - packet.bytes[ttl_offset(packet.bytes)], 0);
+unsigned RecentDeliveries::fall_in_ttl(const PrintedPacket& packet, Duration delay) {
+  return std::max(recognise(packet, delay) - packet.bytes[ttl_offset(packet.bytes)], 0);
 }
 
 // By a sample: the first of which the present rate would fill under a quarter.

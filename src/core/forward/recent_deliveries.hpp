@@ -29,6 +29,7 @@ class RecentDeliveries {
   static constexpr std::uint32_t kTicksKept = 10;
   // More, for a packet that says that it has waited in other routers.
   static constexpr std::uint32_t kTicksForDelays = 10;
+  static constexpr Duration kLongestDelay = kTicksForDelays * kTick;
   // The router's inputs drop what has waited longer.
   static constexpr Duration kLongestLag = 1500ms;
 
@@ -53,11 +54,11 @@ class RecentDeliveries {
   bool is_handed_back(const PrintedPacket& packet);
   bool is_handed_back(ByteView packet) { return may_any_enter_here() && is_handed_back(print(packet)); }
   // For one that is about to be delivered: by how much its TTL is lower than when it last was, if at all.
-  unsigned fall_in_ttl(const PrintedPacket& packet, bool is_delayed = false);
+  unsigned fall_in_ttl(const PrintedPacket& packet, Duration delay = {});
   // A stall counts as one tick, so what came back during it is still known afterwards. What came back up to
   // `lag` ago may yet be unread, so all is kept that much longer.
   void age(Instant now, Duration lag = {});
-  bool is_due_to_age(Instant now) const { return now >= next_tick_.load(); }
+  Instant due_to_age() const { return next_tick_; }
 
  private:
   struct Bucket;
@@ -80,10 +81,11 @@ class RecentDeliveries {
     return std::rotr<std::uint16_t>(clock.tick - tick, 1) <= clock.ticks_kept;
   }
   bool is_recent(std::uint16_t tick) const { return is_recent(tick, clock_); }
-  // Recent enough for a packet that has not waited.
-  bool is_fresh(std::uint16_t tick) const {
+  // Recent enough for a packet that has waited so long.
+  bool is_fresh(std::uint16_t tick, Duration delay = {}) const {
     const Clock clock = clock_;
-    return is_recent(tick, {clock.tick, std::uint16_t(clock.ticks_kept - kTicksForDelays)});
+    const auto ticks_spare = (kLongestDelay - std::min(delay, kLongestDelay)) / kTick;
+    return is_recent(tick, {clock.tick, std::uint16_t(clock.ticks_kept - ticks_spare)});
   }
   std::uint16_t present_tick() const { return clock_.load().tick; }
   Bucket& bucket(unsigned table, std::uint64_t index) const;
@@ -99,8 +101,8 @@ class RecentDeliveries {
   bool put(std::uint64_t print, std::uint8_t ttl);
   bool put_in(unsigned table, std::uint64_t print, std::uint8_t ttl);
   // These give -1 for what is not known.
-  int recognise(const PrintedPacket& packet, bool is_delayed = false);
-  int highest_ttl(std::uint64_t print, bool is_delayed = false) const;
+  int recognise(const PrintedPacket& packet, Duration delay = {});
+  int highest_ttl(std::uint64_t print, Duration delay = {}) const;
   unsigned smallest_to_replace(unsigned table) const;
   void erase_old(unsigned table, std::size_t first_bucket, std::size_t step);
   void tidy(unsigned table);

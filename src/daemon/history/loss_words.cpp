@@ -39,7 +39,7 @@ std::string_view meaning(PacketDrop reason) {
     case kUnacknowledged:
       return "their link gave them up, as a lossy one does; some may have arrived";
     case kTooLate:
-      return "lossy or failing links had cost them a second";
+      return "lossy links, failing ones or stalled routers had cost them a second";
     case kUnreachable:
       return "their destination's router is cut off, or has crashed";
     case kRestarting:
