@@ -12,8 +12,10 @@ namespace plantain {
 
 class HeapTrimmer {
  public:
-  // Trims once the overload is over, since that may wait for other threads.
-  void note_round(const ForwardCounters& counters, Instant now) {
+  // Trims once the overload is over and the worker has a core. It locks every thread's heap in turn, so a
+  // worker that lost its core meanwhile would hold up the control thread.
+  void note_round(const ForwardCounters& counters, bool is_short_of_cpu, Instant now) {
+    if (is_short_of_cpu) next_look_ = now + 1s;
     if (now < next_look_) return;
     next_look_ = now + 1s;
     const std::uint64_t returned = counters.packets(PacketTotal::kTakenBack) +

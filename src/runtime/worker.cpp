@@ -132,7 +132,7 @@ void Worker::run() {
     pacer.allow_lateness(may_be_late_ && now > forwarder_.last_paced() + kPacingMemory);
     pacer.note_round(now, round_had_data_ ? round_bytes_ : 0);
     has_a_core_ = pacer.has_a_core();
-    heap.note_round(forwarder_.counters(), now);
+    heap.note_round(forwarder_.counters(), is_short_of_cpu, now);
     memory.note_round(round_bytes_, forwarder_);
     const bool goes_on = idle.stays_awake(now, round_had_data_) || ready != Sources{};
     const Duration pause = goes_on ? 0ns : pacer.next_round(began, now) - now;

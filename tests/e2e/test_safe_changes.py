@@ -175,16 +175,19 @@ def test_show_config_gives_what_is_in_force_and_not_the_file(network):
     assert settings["key"] == [{"id": 1}] and settings["prefixes"] == a.config["prefixes"]
 
 
-def test_the_watchdog_is_fed_only_while_the_router_works(network):
+@pytest.mark.parametrize("thread", ["data", pytest.param("host", marks=pytest.mark.root)])
+def test_the_watchdog_is_fed_only_while_the_router_works(network, thread):
     systemd = network.own(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
     name = secrets.token_hex(8)
     systemd.bind("\0" + name)
     systemd.settimeout(30)
     a, _ = network.build("ab")
+    if thread == "host":
+        a.config["kernel"] = {"advertise_table": 7}
     a.start(env=os.environ | {"NOTIFY_SOCKET": "@" + name, "WATCHDOG_USEC": "400000"})
     assert [systemd.recv(100) for _ in range(4)] == [b"READY=1"] + 3 * [b"WATCHDOG=1"]
     network.start()
-    with worker_held(a):
+    with worker_held(a, thread):
         systemd.settimeout(1)
         with pytest.raises(TimeoutError):
             for _ in range(50):

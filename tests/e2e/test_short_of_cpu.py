@@ -35,9 +35,9 @@ for number in range({LIGHT_PACKETS}):
 
 
 @contextlib.contextmanager
-def worker_held(router):
+def worker_held(router, name="data"):
     tasks = Path(f"/proc/{router.process.pid}/task")
-    worker = next(int(task.name) for task in tasks.iterdir() if (task / "comm").read_text() == "data\n")
+    worker = next(int(task.name) for task in tasks.iterdir() if (task / "comm").read_text() == name + "\n")
     ptrace = ctypes.CDLL(None).ptrace
     if ptrace(PTRACE_SEIZE, worker, None, None) != 0:
         pytest.skip("needs ptrace")

@@ -5,6 +5,7 @@
 
 #include "common/base/thread_priority.hpp"
 #include "core/linkstate/settings.hpp"
+#include "daemon/shell/watched_step.hpp"
 #include "runtime/interface_settings.hpp"
 
 namespace plantain {
@@ -44,6 +45,7 @@ void HostWatch::run() {
   std::array<pollfd, 2> sources{
       {{stop_.descriptor(), POLLIN}, {table_ ? table_->copy().descriptor() : -1, POLLIN}}};
   while (sources[0].revents == 0) {
+    const WatchedStep watched;
     // Each has its turn, whatever becomes of the others. Notices come first, since any question waits while
     // the kernel removes the routes of the circuit that they tell of.
     for (const auto look :

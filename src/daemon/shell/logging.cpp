@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cstdlib>
+#include <exception>
 #include <mutex>
 #include <utility>
 
@@ -41,9 +43,27 @@ class BackgroundSink final : public spdlog::sinks::base_sink<std::mutex> {
   BackgroundThread writer_{[] { set_up_thread("log"); }};
 };
 
+const std::terminate_handler abort_as_usual = std::get_terminate();
+
+// On any thread. It is no fault of the program, and a core dump would keep its sockets open for seconds.
+[[noreturn]] void end_if_out_of_memory() {
+  try {
+    if (std::current_exception()) throw;
+  } catch (const std::bad_alloc&) {
+    constexpr std::string_view kLine = "cannot go on: out of memory (std::bad_alloc)\n";
+    [[maybe_unused]] const ssize_t nowhere_to_report = ::write(STDERR_FILENO, kLine.data(), kLine.size());
+    ::_exit(EXIT_FAILURE);
+  } catch (...) {
+    abort_as_usual();
+  }
+  abort_as_usual();
+  std::abort();
+}
+
 }  // namespace
 
 void start_logging(const std::string& level) {
+  std::set_terminate(end_if_out_of_memory);
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<BackgroundSink>()));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l: %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(level));

@@ -8,12 +8,15 @@
 #include <cstdlib>
 
 #include "common/base/file_descriptor.hpp"
+#include "daemon/shell/watched_step.hpp"
 
 namespace plantain {
 namespace {
 
 // systemd suggests two. With more, a busy host may lose one or be late with it.
 constexpr int kFeedsPerTimeout = 4;
+// Other threads wait for the kernel or for a core, and the router forwards meanwhile.
+constexpr int kTimeoutsForAStep = 3;
 
 // False if it could not be sent.
 bool notify(std::string_view state, int flags) {
@@ -52,6 +55,7 @@ Watchdog::Watchdog() {
 
 void Watchdog::feed(Duration overdue, Instant now) {
   if (now < next_ || overdue > interval_) return;
+  if (WatchedStep::longest(now) > kTimeoutsForAStep * kFeedsPerTimeout * interval_) return;
   next_ = now + interval_;
   notify("WATCHDOG=1", MSG_DONTWAIT);
 }

@@ -8,7 +8,8 @@ namespace plantain {
 // The sockets and the TUN device exist.
 void report_ready();
 
-// Has systemd restart a router whose control thread or worker hangs. It belongs to the control thread.
+// Has systemd restart a router that hangs in its control thread, a worker or a WatchedStep. It belongs to the
+// control thread.
 class Watchdog {
  public:
   Watchdog();

@@ -3,6 +3,8 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include "daemon/shell/watched_step.hpp"
+
 namespace plantain {
 namespace {
 
@@ -32,6 +34,7 @@ void StepThread::run(const std::function<Rest()>& step) {
   while (stop_.take_all().empty()) {
     Rest rest;
     try {
+      const WatchedStep watched;
       rest = step();
     } catch (const std::runtime_error& error) {
       if (std::exchange(last_complaint, error.what()) != error.what())
