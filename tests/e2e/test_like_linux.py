@@ -8,6 +8,7 @@ import pytest
 
 from circuits import Circuit, paused, receive, start_edge
 from raw_packets import ACK, GRE, IP_IN_IP, PUSH, TCP, UDP, Ends, flow_of
+from routers import wait_for
 from test_tun_device import two_hosts
 from wired_hosts import Host
 
@@ -129,6 +130,29 @@ def test_packets_arrive_as_through_linux_routers(network, workers, wrapper):
         assert [flow for flow in {*got, *expected} if got[flow] != expected[flow]] == []
         are_alike = sorted(receive(ours.application, len(owed_datagrams))) == sorted(owed_datagrams)
         assert are_alike, "the application got other datagrams"
+
+
+def test_orphaned_fragments_cost_a_host_the_same_datagrams_as_through_linux_routers(network):
+    hosts, routers = two_hosts(network)
+    for host, router in zip(hosts, routers):
+        start_edge(host, router)
+    crossings = Crossing(network, *linux_routers(network)), Crossing(network, *hosts)
+    network.converge()
+    ends, joined = Ends("fd00:1::2", "fd00:2::2"), []
+    for crossing in crossings:
+        joined.append([])
+        for first in range(0, 6000, 500):  # Each turn ends with one whole datagram.
+            body = ends.udp(1, bytes(2000))
+            orphans = [ends.fragments(UDP, body, first + n, 1200)[0] for n in range(1, 500)]
+            packets = [*orphans, *ends.fragments(UDP, body, first, 1200), ends.packet(UDP, ends.udp(1, b"last"))]
+            crossing.near.send(packets)
+            assert crossing.far.receive(len(packets))[-1].endswith(b"last")
+            received = []
+            wait_for(lambda: received.extend(receive(crossing.application)) or b"last" in received, "the last")
+            joined[-1].append(bytes(2000) in received)
+    plain, ours = joined
+    assert plain[0] and not plain[-1]
+    assert ours.count(True) >= plain.count(True)
 
 
 def test_a_datagram_is_whole_though_its_egress_reloads_between_its_fragments(network):
