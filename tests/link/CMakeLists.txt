@@ -1,1 +1,1 @@
-plantain_tests(link plantain_link plantain_linkstate plantain_emulation)
+plantain_tests(link plantain_balance plantain_link plantain_linkstate plantain_emulation)

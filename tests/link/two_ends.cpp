@@ -199,7 +199,9 @@ void TwoEnds::serve(int index) {
   }
   for (std::size_t count = 0; count < end.most_read && !unread.empty() && now >= next_read_[index]; ++count) {
     end.last_wait = now - unread.front().arrived;
-    if (is_data(load<DatagramHeader>(unread.front().bytes.data()).kind))
+    const Bytes& next = unread.front().bytes;
+    const bool is_probe = ends[1 - index].terms.probe.rate > 0 && next.size() >= kSmallestDatagram;
+    if (is_data(load<DatagramHeader>(next.data()).kind) || is_probe)
       next_read_[index] = now + end.time_to_read;
     receive(unread.front());
     unread.pop_front();

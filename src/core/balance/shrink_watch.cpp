@@ -59,7 +59,9 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
   if (!log.covers(kSpan)) return;
   if (remedy_ != Remedy::kNone) {
     // The flood may have been more than the link itself carries, and then no probe for it would ever pass.
-    if (now >= left_ + kRelapseWithin) shed_traffic_ = 0;
+    // But a neighbour that is still starved would pass one for no more than it took.
+    if (now >= left_ + kRelapseWithin)
+      shed_traffic_ = std::min(shed_traffic_, before_leaving_.delivered / kCollapsedShare);
     review(log, ways, now);
   } else if (log.carriage(1).offered() > 0) {
     // What it carried only briefly may have come out of a policer's bucket, so only a collapse from that
