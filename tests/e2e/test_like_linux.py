@@ -144,11 +144,12 @@ def test_orphaned_fragments_cost_a_host_the_same_datagrams_as_through_linux_rout
         for first in range(0, 6000, 500):  # Each turn ends with one whole datagram.
             body = ends.udp(1, bytes(2000))
             orphans = [ends.fragments(UDP, body, first + n, 1200)[0] for n in range(1, 500)]
-            packets = [*orphans, *ends.fragments(UDP, body, first, 1200), ends.packet(UDP, ends.udp(1, b"last"))]
+            whole = ends.fragments(UDP, body, first, 1200)
+            packets = [*orphans, *whole, ends.packet(UDP, ends.udp(1, b"last"))]
             crossing.near.send(packets)
             assert crossing.far.receive(len(packets))[-1].endswith(b"last")
             received = []
-            wait_for(lambda: received.extend(receive(crossing.application)) or b"last" in received, "the last")
+            wait_for(lambda: received.extend(receive(crossing.application)) or b"last" in received, "all")
             joined[-1].append(bytes(2000) in received)
     plain, ours = joined
     assert plain[0] and not plain[-1]
