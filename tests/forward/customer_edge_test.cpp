@@ -274,6 +274,26 @@ TEST_F(WayBack, BringsNoCopyHoweverLongItWaitsToBeRead) {
   EXPECT_EQ(network.drops(2, PacketDrop::kTooLate), 6U);
 }
 
+TEST_F(WayBack, BringsNoCopyThoughALinkOnItIsSilentForAWhile) {
+  std::vector<Bytes> back;
+  for (std::size_t size = 100; size < 130; ++size) {
+    EXPECT_THAT(offer(2, packet_between("10.2.0.1", "10.3.0.1", size)), ElementsAre(3));
+    back.push_back(delivered());
+    network.run_for(10ms);
+  }
+  network.deliveries.clear();
+  network.run_for(650ms);
+  network.is_cut = [](int from, int to) { return from + to == 3; };
+  for (const Bytes& packet : back) {
+    network.inject(1, packet);
+    network.run_for(10ms);
+  }
+  network.is_cut = [](int, int) { return false; };
+  network.run_for(1s);
+  EXPECT_EQ(network.deliveries.size(), 0U);
+  EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), back.size());
+}
+
 TEST_F(WayBack, StillBringsACopyIfItIsLongInFibre) {
   const std::size_t copies = copies_after(0ms, 300ms, 0ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copies, 0U), "copies");

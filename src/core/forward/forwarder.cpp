@@ -159,6 +159,7 @@ class Forwarder::Engine {
       record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing);
     if (record.header.kind == RecordKind::kLinkReport) return courier_.carry(record);
     count_in(crossing.port, record.payload);
+    if (crossing.is_repair) record.header.flags |= RecordHeader::kDelayed;
     if (const Duration wait = crossing.repair_delay + (may_hold ? input_wait_ : 0ns); wait > 0ns)
       record.header.add_wait(wait);
     signal_if_due(record);
@@ -462,8 +463,6 @@ class Forwarder::Engine {
       }
     }
     if (!account_for(record, arrival, decision)) return;
-    if (queue->is_guarded && 2 * queue->stream.queue_delay(links_.now()) >= kNotableWait)
-      record.header.flags |= RecordHeader::kDelayed;
     counters_.passed_on.add(is_customers && arrival.port != PortNumber::kNone);
     if (settings_.links.has_strands) {
       const bool has_flow = is_customers && ip_packet_size(record.payload) != 0;

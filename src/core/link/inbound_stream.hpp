@@ -24,7 +24,8 @@ struct StreamProgress {
 // What a link did to a record on its way.
 struct Crossing {
   PortNumber port{};
-  Duration repair_delay{};
+  Duration repair_delay{};  // Since it was missed, which after a silence is long after it was first sent.
+  bool is_repair = false;
   // The outer ECN field was CE or ECT(1). The other two say which, unless the link's marks mean nothing.
   bool has_signal = false;
   bool is_congested = false;
@@ -56,7 +57,8 @@ class InboundStream {
     if (gap_before(counter) > 0) note_overtaken(counter - 1);
     if (counter > arrivals_.highest()) last_advance_ = now;
     const std::optional<Duration> delay = arrivals_.accept(counter, arrived);
-    if (!delay || transmission == Transmission::kRepair) note_copy(counter, transmission, delay.has_value());
+    is_latest_a_repair_ = transmission == Transmission::kRepair;
+    if (!delay || is_latest_a_repair_) note_copy(counter, transmission, delay.has_value());
     return delay;
   }
 
@@ -96,6 +98,7 @@ class InboundStream {
     suspected_.forget_old();
   }
 
+  bool is_latest_a_repair() const { return is_latest_a_repair_; }
   std::uint64_t settled() const { return arrivals_.settled(); }
   Instant report_due() const { return report_due_; }
   Acknowledgement describe(Instant now) const {
@@ -129,6 +132,7 @@ class InboundStream {
   }
 
   bool are_repairs_told_;
+  bool is_latest_a_repair_ = false;
   const Instant& socket_dropped_;
   Arrivals arrivals_;
   Reassembler pieces_;

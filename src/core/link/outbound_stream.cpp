@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kMostDatagramsInBurst = 64;  // The kernel's limit for UDP_SEGMENT.
 // Chance does not lose so many datagrams in a row.
 constexpr std::size_t kCrowd = 16;
+// An egress allows for shorter waits without being told.
+constexpr Duration kLongWait = 50ms;
 
 // A crowd that has overflowed a short queue would do so in every round trip, so its next try is spread over
 // one.
@@ -37,6 +39,15 @@ ByteView for_each_whole_record(const KeptDatagram& datagram, Visit visit) {
     rest = rest.subspan(size);
   }
   return {};
+}
+
+// Rule P3. Only before it first leaves, since a repair must have the same bytes.
+void flag_as_delayed(const KeptDatagram& datagram) {
+  const auto flag = [&](ByteView record) {
+    if (record.empty()) return;
+    datagram.bytes[record.data() - datagram.bytes + offsetof(RecordHeader, flags)] |= RecordHeader::kDelayed;
+  };
+  flag(for_each_whole_record(datagram, flag));
 }
 
 // Tells what an acknowledgement says of counters that are asked about in rising order.
@@ -91,6 +102,7 @@ OutboundStream::Burst OutboundStream::take_burst(
     } else if (datagram.size > burst.segment_size || strand != burst.strand) {
       return burst;
     }
+    if (datagram.attempts == 0 && now - datagram.begun >= kLongWait) flag_as_delayed(datagram);
     seal(counter, datagram);
     datagram.state = State::kInFlight;
     datagram.sent = now;

@@ -10,6 +10,7 @@
 #include "core/linkstate/pulse_watch.hpp"
 #include "daemon/shell/igp_agent.hpp"
 #include "daemon/shell/udp_control_underlay.hpp"
+#include "daemon/shell/watched_step.hpp"
 
 namespace plantain {
 namespace {
@@ -445,6 +446,7 @@ void Router::publish(std::shared_ptr<const ForwardingTable> table) {
 void Router::start_job(std::unique_ptr<PlanJob> job) {
   // std::function must be able to copy what it holds.
   planner_->post([this, inbox = inbox_, held = std::make_shared<std::unique_ptr<PlanJob>>(std::move(job))] {
+    const WatchedStep watched;
     (*held)->run();
     inbox->post([this, held, cpu = cpu_time(CLOCK_THREAD_CPUTIME_ID)] {
       planner_cpu_ = cpu;
