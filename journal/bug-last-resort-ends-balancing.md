@@ -27,3 +27,5 @@
 Delivery comes first. `test_a_pair_that_only_last_resorts_join_spreads` is expected to fail.
 
 Its lossy case spreads by chance on a few seeds: 5 of 100 on 0.9.0, and 2 since. So one seed that changed its outcome was no regression.
+
+**Tried later.** Never costing out a link whose loss repair hides (`experiments/links-and-prices/`). Pairs then spread over two links that lose 6%, in one real network of two from the start. But three stories lost 24 to 29% for good, where only leaving the lossy link reaches the way with room.

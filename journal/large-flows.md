@@ -59,3 +59,10 @@ The third row is the price: a thin way stays idle where no flow would gain by it
 - Flows that fill every link to 90% need a packing that single moves and exchanges sometimes miss.
 - The waits for lumps are gone from links too. So until a source is upgraded from 0.8.0, its large flows are let back every 30 s, where it was 2 to 10 minutes.
 - A router finds only its 64 largest flows, and none under about a thousandth of what it stamps.
+
+## A link that was just full dropped for good
+
+- **Found by** a model-run audit of the known issues on real routers: seven flows that fit three links at 90% lost about 1% for good, in 3 of 3 networks.
+- **Cause.** Flows were exchanged only off a link that was offered over 103%, and a link drops from 98%.
+- **Fix.** Also off one that has dropped, if the fuller of the two paths gets 3 points emptier. None of 21 networks then lost. Of 100 simulated runs of nine flows, 11 had lost after 2 s, and 1 does (`test_large_flows_seldom_stay_on_a_link_that_is_just_full`).
+- **Not kept.** Exchanges after which the flows still do not fit: 1 of 60 runs failed, against none.

@@ -28,3 +28,13 @@ Of 1,000 fresh seeds from 20001 on, 11 failed before and 7 do now, of which 2033
 Keeping a returned link while both ways have a price mended two seeds of 2,000 and broke one. On one such story it lost 1.1% against 0.8%. It is in `experiments/left-to-prices/`.
 
 **What it leaves out.** TCP is only a surge, never the judged traffic. Ways share no link. Legacy routers are not expected to pass over a sound way that is thin.
+
+**A fourth tracing** took the 23 failures of seeds 31001 to 34000. It found [overloads that the traffic would miss](bug-link-kept-for-an-overload-it-would-miss.md) and [slight losses beside other faults](bug-slight-loss-beside-other-faults.md). Seeds 5601, 7288, 10846, 20381, 20812 and 20923 of the table then passed.
+Of 1,500 fresh seeds from 40001 on, 11 failed before and 7 afterwards. 40700 had passed: its 3% are graded after 12 s, and its traffic then tries a way of unknown rate.
+
+| Also left | Seeds |
+| --- | --- |
+| An idle, thin way hides a third with room | 31972, 32957 |
+| Two lossy links take turns, and the one that has also shrunk gets the traffic for some seconds | 32348, 32528 |
+| A lossy link is kept for an overload of its other direction, or of a link beside it | 31584, 33391, 40300, 41376 |
+| A link that loses 40% is needed twice, before prices have spread its way round | 20339 |

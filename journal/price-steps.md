@@ -57,3 +57,8 @@ It now stays while the way round has no sure room for its traffic. One run in 20
 
 Before they were merged, the simulator held every promise on Corvel at 1.48 (20% upgraded) and 2.35 (50%), and on AS1755 at 1.9. Afterwards one run of AS1755 at 1.9 delivered 99.986%, but broke recovery: 170 packets were lost from 8 s on.
 That was not traced, and Corvel at 80% was not measured. On real routers, three ways at 93% lost 14 and 487 of 119,480 packets in two runs, so they still slosh at times.
+
+## A slow link's price went straight to 5
+
+Its first three rises move nothing if a pair's floor is all that it carries. So a link whose count is in doubt by a quarter jumped to 5 after one rise that its queue outlasted (`experiments/links-and-prices/`).
+Of 200 runs with no stated rate, 11 lost after 2 s against 24. With one, 7 did against 1. It was not kept.

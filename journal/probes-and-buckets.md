@@ -44,3 +44,11 @@ Of 150 other sound, overloaded links on stalling hosts, one was left with or wit
 ## Probes that mislead
 
 A link that passes its probes and fails its traffic came back ten times in six minutes, where 0.8.0 allowed five in five. The fourth departure in a row now waits a minute, and the fifth ten. Need still ends the wait.
+
+## Tried later, and not kept
+
+The patches are in `experiments/links-and-prices/`.
+
+- **A bucket of a second.** Holding a link only to what its neighbour has seen it carry for 1.2 s kept the sound link in 3 of 3 real networks. But one that shrank after 0.9 s of traffic was then never left, and lost 68% for good, against none. Until then the two deliver the same, so no rule can tell them apart.
+- **A train's cost to a link on the same uplink.** Keeping the losses of a train's time from the other links' rate controllers, in four ways, changed little: at 95% load, 1,453 to 1,567 packets were lost in 120 runs, against 1,692. On real routers whose host was overloaded it did not help either.
+- **A shrunken link that a pair needs.** In 3 of 200 runs it slows down, probably for its probe, and is costed out. Asking for an overrun of 12 readings left 1, and would delay every second shrinking (`Room.StillCostsOutAShrunkenLinkThatAPairNeeds…`).

@@ -293,6 +293,19 @@ TEST_F(WatchedLink, ItReturnsAfterEveryDipInWhichProbesHaveFailed) {
   }
 }
 
+TEST_F(WatchedLink, OnlyAProbeThatFailsAtOnceSparesARelapseItsLongTrain) {
+  run(2s, 2, 10);
+  for (const Duration until_failure : {0ms, 100ms, 800ms}) {
+    while (!is_out()) run(100ms, 2, 1);
+    while (watch.probe().rate == 0) run(100ms, 2, 1);
+    run(until_failure, 2, 1);
+    ++reading.probes_failed;
+    run(100ms, 2, 1);
+    EXPECT_EQ(watch.probe().length > 320ms, until_failure == 800ms);
+    for (int step = 0; step < 100 && is_out(); ++step) run(100ms, 2, 10);
+  }
+}
+
 // A known issue: if its dips are too short for two probes, it is taken for a link whose probes mislead.
 TEST_F(WatchedLink, StillStaysOutAfterItsFourthDip) {
   run(2s, 2, 10);

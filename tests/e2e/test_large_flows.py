@@ -55,14 +55,22 @@ def test_three_large_flows_find_a_link_each_whatever_their_buckets(play):
             pytest.fail(f"{loss:.1%} was lost from 10 to 40 s, at a load of 60%")
 
 
-@pytest.mark.xfail(strict=True, raises=Owed, reason="single moves and exchanges can miss the packing")
-def test_large_flows_that_fill_three_links_to_nine_tenths_find_their_places(simulate):
+def loss_of_flows_packed_to_nine_tenths(simulate, seed):
     links = [{"a": "a", "b": "z", "capacity_mbps": 10, "delay_ms": 2}] * 3
     scenario = (f"duration_s = {START_S + 6}\nupgraded = 1.0\ncapacity.load = 2.7\n"
                 + traffic(27 * 10**6 // WIRE_BITS).replace("4096", "9").replace("zipf = 0", "zipf = 0.8")
                 + f"traced = 0\nrests = [{{ from = 0.1, to = {START_S} }}]")
-    for seed in range(1, 101):
-        loss = loss_from(START_S + 2, simulate(links, scenario, seed))
+    return loss_from(START_S + 2, simulate(links, scenario, seed))
+
+
+def test_large_flows_seldom_stay_on_a_link_that_is_just_full(simulate):
+    assert sum(loss_of_flows_packed_to_nine_tenths(simulate, seed) > 0.001 for seed in range(1, 32)) <= 2
+
+
+@pytest.mark.xfail(strict=True, raises=Owed, reason="single moves and exchanges can miss the packing")
+def test_large_flows_that_fill_three_links_to_nine_tenths_find_their_places(simulate):
+    for seed in range(95, 800):  # About one in a hundred fails.
+        loss = loss_of_flows_packed_to_nine_tenths(simulate, seed)
         assert loss < 0.15
         if loss > 0.001:
             raise Owed(f"seed {seed} lost {loss:.1%} from 2 s on")

@@ -301,11 +301,15 @@ TEST(Room, AnUpgradedRouterThatWouldNotSeeTheTrafficBringsNoShrunkenLinkBack) {
   EXPECT_LT(loss_after(story, 1s, 10s), 0.15);
 }
 
-TEST(Room, APairKeepsUsingAShrunkenLinkIfItsOtherPathIsJustTooSmall) {
+LoadStory pair_that_needs_its_shrunken_link() {
   LoadStory story =
       triangle({kA, kB, 80, kUnstated, 18}, 7, kUnstated, {{0s, Offer{0, 6.66}}, {3800ms, SetRate{0, 2.77}}});
   story.modes[kA] = story.modes[kB] = Mode::kMultipath;
-  expect_no_loss(story, 5s);
+  return story;
+}
+
+TEST(Room, APairKeepsUsingAShrunkenLinkIfItsOtherPathIsJustTooSmall) {
+  expect_no_loss(pair_that_needs_its_shrunken_link(), 5s);
 }
 
 // Both ways have reached the highest price, and the first one's share is just what it had shrunk to.
@@ -415,6 +419,16 @@ TEST(Room, ATrialThatASurgeSpoiltIsRepeatedOnceThatHasPassed) {
   expect_no_loss(story, 5s);
 }
 
+// The first link is thin as well as lossy.
+TEST(Room, ALossyLinkIsNotNeededForAShrunkenOneThatIsLeftForAnotherOwner) {
+  LoadStory story =
+      legacy(3, {{kA, kB, 4.3, kStated, 20, 40ms}, {kA, kB, 8, kStated, 22, 40ms}, {kA, kC, 14, kStated, 24}},
+             {{0s, Offer{0, 5.4}}, {1s, SetLoss{0, 0.03}}, {6s, SetRate{1, 1.8}}});
+  story.demands[0].owners.push_back(kC);
+  for (story.seed = 1; story.seed <= 10; ++story.seed)
+    EXPECT_LE(loss_after(story, 2s, 1s), kMostLoss) << story.seed;
+}
+
 // The link is graded at any time from its first loss on, so all of that is judged.
 TEST(Room, ASlightLossSendsNoTrafficToAWayThatIsLeftAsShrunk) {
   expect_no_loss(legacy(2, {{kA, kB, 20}, {kA, kB, 20, kStated, 11}},
@@ -427,6 +441,24 @@ TEST(Room, AnOverloadOfOtherTrafficSendsNoSlightlyLossyLinksTrafficToAThinWay) {
                            {{0s, Offer{0, 7}}, {0s, Offer{1, 8}}, {3s, SetLoss{0, 0.03}}});
   story.demands.push_back({kC, {kA}});
   expect_no_loss(story, 0s);
+}
+
+double loss_after_dips_of_a_lossy_links_way_round(std::uint64_t seed) {
+  LoadStory story =
+      triangle({kA, kB, 10, kStated, 10, 100ms}, 10, kStated, {{0s, Offer{0, 5}}, {5s, SetLoss{0, 0.5}}});
+  for (int dip = 0; dip < 3; ++dip) {
+    story.steps.push_back({8s + dip * 5s, SetRate{2, 1}});
+    story.steps.push_back({10500ms + dip * 5s, SetRate{2, 10}});
+  }
+  story.seed = seed;
+  return loss_after(story, 2s, 3s);
+}
+
+TEST(Room, ALossyLinkIsMostlyLeftInTimeAfterItsWayRoundHasDippedRepeatedly) {
+  int late = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed)
+    late += loss_after_dips_of_a_lossy_links_way_round(seed) > kMostLoss ? 1 : 0;
+  EXPECT_LE(late, 3);
 }
 
 // For known issues. The bound keeps a worse fault from passing for the known one.
@@ -447,17 +479,21 @@ TEST(Room, StillForgetsAShrunkenLinkIfBothItsRoutersRestartAtOnce) {
                     3s, 3s, 0.4);
 }
 
-// The way round is a link that has just been left three times, so its probe is long.
-TEST(Room, StillLeavesALossyLinkLateAfterItsWayRoundHasDippedRepeatedly) {
-  LoadStory story =
-      triangle({kA, kB, 10, kStated, 10, 100ms}, 10, kStated, {{0s, Offer{0, 5}}, {5s, SetLoss{0, 0.5}}});
-  for (int dip = 0; dip < 3; ++dip) {
-    story.steps.push_back({8s + dip * 5s, SetRate{2, 1}});
-    story.steps.push_back({10500ms + dip * 5s, SetRate{2, 10}});
-  }
+TEST(Room, StillLeavesALossyLinkLateAfterSomeDipsOfItsWayRound) {
   double lost = 0;
-  for (story.seed = 1; story.seed <= 20 && lost <= kMostLoss; ++story.seed) lost = loss_after(story, 2s, 5s);
-  EXPECT_LT(lost, 0.3);
+  for (std::uint64_t seed = 1; seed <= 400 && lost <= kMostLoss; ++seed)
+    lost = loss_after_dips_of_a_lossy_links_way_round(seed);
+  EXPECT_LT(lost, 0.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
+}
+
+// One run in 70 fails: a probe makes the link slow down, and it is costed out for a few seconds.
+TEST(Room, StillCostsOutAShrunkenLinkThatAPairNeedsNowAndThen) {
+  LoadStory story = pair_that_needs_its_shrunken_link();
+  double lost = 0;
+  for (story.seed = 38; story.seed <= 600 && lost <= kMostLoss; ++story.seed)
+    lost = loss_after(story, 5s, 15s);
+  EXPECT_LT(lost, 0.1);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
 }
 

@@ -215,8 +215,10 @@ bool NeedWatch::way_round_loses(const LossyLink& link, const WaysRound& ways, co
     // A link that is lossy too slows down for moments, to see whether that helps.
     const Instant since = ways.overrun_of(other).since;
     if (is_costed_out(other, graph) && since != kNever && now < since + kTrialTime) return false;
-    // One that has shrunk is about to be left, perhaps for a sound way.
-    if (ways.overrun_of(other).fact.has_shrunk && now - kSettling / 2 < since) return false;
+    // One that has shrunk is about to be left, perhaps for a sound way. Its figures then outlast its loss.
+    const bool has_just_been_left = is_left_as_shrunk(other, graph) && since > absence_.since + kTrialTime;
+    const Duration wait = has_just_been_left ? kSettling : kSettling / 2;
+    if (ways.overrun_of(other).fact.has_shrunk && now - wait < since) return false;
     return ways.loses_over(other, harm) && !is_acquitted(other, ways);
   };
   return ways.search(link.address, Remedy::kLastResort, graph, absence_, loses) == WayRound::kWorse;

@@ -7,6 +7,7 @@
 #include "common/base/invariant.hpp"
 #include "core/balance/overrun_watch.hpp"
 #include "core/link/rate_controller.hpp"
+#include "core/link/rate_probe.hpp"
 
 namespace plantain {
 namespace {
@@ -53,7 +54,11 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
   if (log.latest().stated_rate != stated_rate_) *this = {};
   stated_rate_ = log.latest().stated_rate;
   const std::uint64_t failed = log.latest().probes_failed;
-  if (std::exchange(probes_failed_, failed) < failed) borne_out_ = now;
+  if (std::exchange(probes_failed_, failed) < failed) {
+    const Duration rest = borne_out_ == left_ ? kSettling : RateProbe::kRest;
+    fails_short_trains_ |= now < borne_out_ + rest + kProbeLength;
+    borne_out_ = now;
+  }
   // Only where probes say nothing must traffic try the link.
   if (remedy_ != Remedy::kNone && now >= borne_out_ + kMemory) come_back(now);
   if (!log.covers(kSpan)) return;
@@ -144,7 +149,7 @@ void ShrinkWatch::consider_leaving(const DeliveryLog& log, Ways ways, Instant no
     // TCP offers only what it gets.
     traffic_ = fails_a_class_ ? carriage.lost : std::max(carriage.offered(), log.usual_rate(kReadingsToShow));
     left_ = borne_out_ = last_way_round_ = now;
-    has_passed_ = has_room_beyond_class_ = was_relieved_ = has_passed_too_soon_ = false;
+    has_passed_ = has_room_beyond_class_ = was_relieved_ = has_passed_too_soon_ = fails_short_trains_ = false;
     failed_before_leaving_ = probes_failed_;
     readings_in_use_ = 0;
     if (way == WayRound::kCleared || now > returned_ + kRelapseWithin) departures_ = DecayingPenalty(kMemory);
@@ -231,9 +236,13 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   // One that asks for little more than the link gave takes as long to empty it. But a long train may
   // queue for long, and traffic beside it would suffer.
   const bool asks_little = load < kLeastTraffic && last_delivered_ > kNearShare * wanted.rate;
-  wanted.length += fails_a_class_ || asks_little ? 3 * kProbeLength
-                                                 : departures_.hold(kProbeLength, 3 * kProbeLength, now);
-  if (std::abs(wanted.rate - probe_.rate) > wanted.rate / 10 || wanted.is_comparison != probe_.is_comparison)
+  if (fails_a_class_ || asks_little) {
+    wanted.length += 3 * kProbeLength;
+  } else if (!fails_short_trains_) {
+    wanted.length += departures_.hold(kProbeLength, 3 * kProbeLength, now);
+  }
+  if (std::abs(wanted.rate - probe_.rate) > wanted.rate / 10 ||
+      wanted.is_comparison != probe_.is_comparison || (fails_short_trains_ && wanted.length != probe_.length))
     probe_ = wanted;
 }
 

@@ -70,6 +70,7 @@ class ShrinkWatch {
   std::uint64_t probes_failed_ = 0;
   std::uint64_t failed_before_leaving_ = 0;
   bool has_passed_too_soon_ = false;
+  bool fails_short_trains_ = false;  // Then no bucket helps it, and one that passes will do.
   Instant last_way_round_{};
   ProbeOrder probe_;
   bool has_passed_ = false;

@@ -14,8 +14,6 @@ constexpr int kGrowth = 4;
 constexpr Duration kJitter = 5ms;
 // A host that stalls looks the same, for no longer than this. So a train that fails gets a second try.
 constexpr Duration kStall = 30ms;
-// What trains cost other links on the same uplink must be too rare to get those graded (rule L5).
-constexpr Duration kRest = 1200ms;
 
 }  // namespace
 

@@ -15,6 +15,8 @@ namespace plantain {
 class RateProbe {
  public:
   enum class Outcome : std::uint8_t { kOpen, kPassed, kFailed };
+  // What trains cost other links on the same uplink must be too rare to get those graded (rule L5).
+  static constexpr Duration kRest = 1200ms;
 
   // A rate of 0 ends it. Another rate applies from the next train.
   void order(const ProbeOrder& order) {
