@@ -15,3 +15,8 @@ An IPv6 prefix is left only to a host that has a route for it, since the stock r
 
 **Among over 5,000 external routes** the router read none, since ospfd does nothing else while it prints them. It now asks for the LSAs of the other boxes' prefixes one by one, for up to 500 prefixes.
 `test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_box[5001]` failed before. Further prefixes are still not checked, which has an expected failure.
+
+Another independent model-run test of hosts found two more ways, both as old as 0.9.0. With strict reverse path checks at a stock router, the first lost every packet.
+
+- **The IGP had the prefix nowhere, and its backup was a covering one.** That now counts for a prefix that a box has once advertised. Counting it always would have ended the capture of prefixes that only Plantain carries, wherever the IGP has a default route. So a router that starts after the withdrawal still misses it, which has an expected failure. Test: `test_a_prefix_that_the_igp_has_withdrawn_is_left_to_its_covering_route`.
+- **The prefix was a LAN's,** which is in no router's LSA. Each member now has it. Test: `FrrOspf.ReadsLinksLansAndPrefixesOfLivingRouters`; the finder's script then saw no detour.

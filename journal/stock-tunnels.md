@@ -38,6 +38,7 @@ For OSPF a peer address hides the subnet. We had not expected FRR then to call t
 
 For IS-IS, FRR 8.4 has no such setting. Giving the box's end a /16 does hide the /31, and routes were installed in a trial with three routers.
 We dropped it: the box then advertises the whole block, and learns its own subnets from its neighbours, as routes by which zebra would resolve its gateways. Sparse IS-IS networks so stay short of the aim of one point.
+A later trial with seven routers gave the box's end a /29. Stock routers then did reach its address by the wanted link, but no tunnel came up, since the map takes a link's addresses from the subnet that both ends advertise. A peer address hid nothing: the box advertised its own address instead.
 
 ## Addresses and port numbers
 

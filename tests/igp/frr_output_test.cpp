@@ -35,7 +35,8 @@ TEST(FrrOspf, ReadsLinksLansAndPrefixesOfLivingRouters) {
           IgpRouter{.id = "10.0.0.2",
                     .links = {{"10.0.0.1", 10, prefix("10.128.0.1/32")},
                               {"10.129.0.2", 10, prefix("10.129.0.1/32"), true}},
-                    .prefixes = {{prefix("10.128.0.0/31"), 10}}}));
+                    .prefixes = {{prefix("10.128.0.0/31"), 10}},
+                    .further_prefixes = {{prefix("10.129.0.0/24"), 10}}}));
 }
 
 TEST(FrrOspf, GivesARouterTheRoutesOfOtherAreasThatItLeadsToInOrderOfPreference) {
@@ -63,7 +64,7 @@ TEST(FrrOspf, GivesARouterTheRoutesOfOtherAreasThatItLeadsToInOrderOfPreference)
   });
   const std::vector<FurtherPrefix>& found = areas.at(0).routers.at(1).further_prefixes;
   const auto is = [](const char* text) { return testing::Field(&FurtherPrefix::prefix, prefix(text)); };
-  EXPECT_THAT(found, ElementsAre(is("1.0.0.0/8"), is("2.0.0.0/8"), is("3.0.0.0/8")));
+  EXPECT_THAT(found, ElementsAre(is("10.129.0.0/24"), is("1.0.0.0/8"), is("2.0.0.0/8"), is("3.0.0.0/8")));
   EXPECT_TRUE(std::ranges::is_sorted(found, {}, &FurtherPrefix::cost));
 }
 
@@ -77,7 +78,8 @@ std::size_t externals_read(const std::string& id, std::vector<IpPrefix> wanted) 
     return R"({"asExternalLinkStates":[{"networkMask":8,"linkStateId":")" + id +
            R"(","advertisingRouter":"10.0.0.2","lsaAge":1,"metricType":"E2","metric":1}]})";
   };
-  return kFrrOspf.database(ask, [&] { return wanted; }).at(0).routers.at(1).further_prefixes.size();
+  return kFrrOspf.database(ask, [&] { return wanted; }).at(0).routers.at(1).further_prefixes.size() -
+         1;  // Its LAN.
 }
 
 TEST(FrrOspf, AsksForTheBoxesPrefixesAmongTooManyExternalRoutesToList) {

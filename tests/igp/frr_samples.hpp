@@ -12,7 +12,8 @@ inline constexpr std::string_view kOspfSummary = R"({"routerId":"10.0.0.1","spfL
 // Two answers in one.
 inline constexpr std::string_view kOspfDatabase = R"({"routerId":"10.0.0.1",
 "networkLinkStates":{"areas":{"0.0.0.0":[
-{"lsaAge":9,"linkStateId":"10.129.0.2","attchedRouters":{"10.0.0.2":{},"10.0.0.3":{}}}]}},
+{"lsaAge":9,"linkStateId":"10.129.0.2","networkMask":24,
+ "attchedRouters":{"10.0.0.2":{},"10.0.0.3":{}}}]}},
 "routerLinkStates":{"areas":{"0.0.0.0":[
 {"lsaAge":14,"advertisingRouter":"10.0.0.1","routerLinks":{
  "link0":{"neighborRouterId":"10.0.0.2","routerInterfaceAddress":"10.128.0.0","tos0Metric":10},

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/igp/igp_detours.hpp"
 #include "core/igp/link_addresses.hpp"
@@ -96,6 +97,20 @@ TEST(IgpDetours, IncludePrefixesWhoseOwnerIsNotOnTheWayToThem) {
   EXPECT_FALSE(is_detour({0, 2}));
   EXPECT_FALSE(is_detour({3}));
   EXPECT_FALSE(is_detour({}));
+}
+
+// A known issue: a router that has just started cannot tell it from one that only Plantain carries.
+TEST(IgpDetours, StillMissAPrefixThatWasWithdrawnBeforeTheRoutersStart) {
+  Topology line;
+  for (const char* name : {"behind", "self", "owner"}) line.add_router({name});
+  for (RouterIndex router = 0; router < 2; ++router) line.add_link({router, router + 1});
+  IgpArea area =
+      area_of(line, {{Mode::kLegacy, Mode::kMultipath, Mode::kMultipath}}, LinkSubnets::kAdvertised);
+  const IpPrefix prefix{ipv4_address(0xac11'0000), 24};
+  area.routers[0].prefixes.push_back({{prefix.address, 23}, 1});
+  const auto map = std::make_shared<IgpMap>(area, kPlannedMarkers);
+  EXPECT_TRUE(IgpDetours(map, router_id(1), {prefix})(prefix, router_id(2)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IgpDetours(map, router_id(1))(prefix, router_id(2))), "IgpDetours");
 }
 
 TEST(ReachableRouters, AreListedByANeighbourOrByTheirLan) {

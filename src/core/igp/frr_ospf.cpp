@@ -62,6 +62,11 @@ void read_link(const json& link, IgpRouter& router) {
 
 bool has_aged_out(const json& lsa) { return (number_in(lsa, "lsaAge") & ~kDoNotAge) >= kMaxAge; }
 
+IpPrefix prefix_in(const json& lsa) {
+  const std::uint8_t length = std::min<std::uint32_t>(number_in(lsa, "networkMask"), kHostLength);
+  return {address_in(lsa, "linkStateId").masked(length), length};
+}
+
 LanMembers read_lans(const json& lsas) {
   LanMembers lans;
   for (const json& lsa : lsas) {
@@ -71,6 +76,20 @@ LanMembers read_lans(const json& lsas) {
       lans[to_string(address_in(lsa, "linkStateId"))].insert(member.key());
   }
   return lans;
+}
+
+// A LAN's prefix is in no router's LSA.
+void give_lans_prefixes(const json& lsas, std::vector<IgpRouter>& routers) {
+  std::map<std::string, IpPrefix> prefixes;
+  for (const json& lsa : lsas) {
+    if (!has_aged_out(lsa)) prefixes[to_string(address_in(lsa, "linkStateId"))] = prefix_in(lsa);
+  }
+  for (IgpRouter& router : routers) {
+    for (const IgpLink& link : router.links) {
+      if (const auto found = prefixes.find(link.to); link.is_lan && found != prefixes.end())
+        router.further_prefixes.push_back({found->second, link.cost});
+    }
+  }
 }
 
 std::string name_of_area(const std::string& id) { return "area " + printable(id); }
@@ -162,11 +181,6 @@ class FurtherRoutes {
     return metric.get<std::uint64_t>();
   }
 
-  static IpPrefix prefix_in(const json& lsa) {
-    const std::uint8_t length = std::min<std::uint32_t>(number_in(lsa, "networkMask"), kHostLength);
-    return {address_in(lsa, "linkStateId").masked(length), length};
-  }
-
   IgpRouter* origin_of(const json& lsa, const std::string& area) {
     return routers_[area][to_string(address_in(lsa, "advertisingRouter"))];
   }
@@ -214,16 +228,16 @@ std::string version(const AskFrr& ask) {
 }
 
 std::vector<IgpArea> database(const AskFrr& ask, const ListPrefixes& wanted) {
-  std::map<std::string, LanMembers> lans;
-  for_each_area(
-      ask("show ip ospf database network json"), "/networkLinkStates/areas",
-      [&](const std::string& name, const json& lsas, const json& /*all*/) { lans[name] = read_lans(lsas); });
+  std::map<std::string, json> lans;
+  for_each_area(ask("show ip ospf database network json"), "/networkLinkStates/areas",
+                [&](const std::string& name, const json& lsas, const json& /*all*/) { lans[name] = lsas; });
   std::vector<IgpArea> areas;
   for_each_area(ask("show ip ospf database router json"), "/routerLinkStates/areas",
                 [&](const std::string& name, const json& lsas, const json& all) {
                   areas.push_back(read_area(name, lsas));
-                  keep_reachable(areas.back().routers, std::move(lans[name]),
+                  keep_reachable(areas.back().routers, read_lans(lans[name]),
                                  to_string(address_in(all, "routerId")));
+                  give_lans_prefixes(lans[name], areas.back().routers);
                 });
   FurtherRoutes(areas).read(ask, wanted);
   return areas;

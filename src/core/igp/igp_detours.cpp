@@ -31,17 +31,26 @@ std::vector<Cost> distances_from(RouterId self, const IgpMap& map, bool is_for_t
 
 }  // namespace
 
-IgpDetours::IgpDetours(std::shared_ptr<const IgpMap> map, RouterId self)
+IgpDetours::IgpDetours(std::shared_ptr<const IgpMap> map, RouterId self, std::set<IpPrefix> once_advertised)
     : map_(std::move(map)),
+      once_advertised_(std::move(once_advertised)),
       distances_(distances_from(self, *map_, false)),
       distances_for_tunnels_(distances_from(self, *map_, true)) {}
+
+std::span<const IgpMap::Advertiser> IgpDetours::origins_for(const IpPrefix& prefix) const {
+  std::span<const IgpMap::Advertiser> origins = map_->origins_of(prefix);
+  if (!once_advertised_.contains(prefix)) return origins;
+  for (std::uint8_t length = prefix.length; origins.empty() && length-- > 0;)
+    origins = map_->origins_of({prefix.address.masked(length), length});
+  return origins;
+}
 
 bool IgpDetours::operator()(const IpPrefix& prefix, RouterId owner) const {
   const auto box = map_->upgraded().find(owner);
   if (box == map_->upgraded().end()) return false;
   if (distances_for_tunnels_[box->second] > distances_[box->second]) return true;
   std::map<Cost, std::vector<Node>> by_distance;
-  for (const auto& [node, cost] : map_->origins_of(prefix)) {
+  for (const auto& [node, cost] : origins_for(prefix)) {
     if (node == box->second) return false;
     if (distances_[node] != kUnusable) by_distance[distances_[node] + cost].push_back(node);
   }

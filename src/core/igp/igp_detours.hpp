@@ -10,7 +10,9 @@ namespace plantain {
 
 class IgpDetours {
  public:
-  IgpDetours(std::shared_ptr<const IgpMap> map, RouterId self);
+  // A prefix that a box has once advertised, and that the map lacks, goes by its longest covering one. Any
+  // other may be one that only Plantain can carry.
+  IgpDetours(std::shared_ptr<const IgpMap> map, RouterId self, std::set<IpPrefix> once_advertised = {});
 
   // True if the IGP reaches `owner` by a link at which no tunnel can end, since any other may be a thin
   // backup. Also if the map has the prefix, and `owner` neither advertises it nor is on a shortest route to
@@ -18,7 +20,10 @@ class IgpDetours {
   bool operator()(const IpPrefix& prefix, RouterId owner) const;
 
  private:
+  std::span<const IgpMap::Advertiser> origins_for(const IpPrefix& prefix) const;
+
   std::shared_ptr<const IgpMap> map_;
+  std::set<IpPrefix> once_advertised_;
   std::vector<Cost> distances_;  // From this router, by node.
   std::vector<Cost> distances_for_tunnels_;
 };

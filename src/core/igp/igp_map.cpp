@@ -207,6 +207,15 @@ std::span<const IgpMap::Advertiser> IgpMap::origins_of(const IpPrefix& prefix) c
   return {};
 }
 
+void IgpMap::list_boxes_prefixes(std::set<IpPrefix>& prefixes) const {
+  const auto is_box = [this](const Advertiser& advertiser) { return is_upgraded(advertiser.node); };
+  for (const auto* known : {&prefixes_, &further_prefixes_}) {
+    for (const auto& [prefix, origins] : *known) {
+      if (std::ranges::any_of(origins, is_box)) prefixes.insert(prefix);
+    }
+  }
+}
+
 std::span<const IgpMap::Advertiser> IgpMap::advertisers(const IpPrefix& subnet) const {
   for (int length = subnet.length; length >= 0; --length) {
     const auto found = prefixes_.find({subnet.address.masked(length), static_cast<std::uint8_t>(length)});

@@ -58,6 +58,8 @@ class IgpMap {
   const std::vector<ArcIndex>& interfaces() const { return interfaces_; }
   // Of exactly this prefix, which may be a further one.
   std::span<const Advertiser> origins_of(const IpPrefix& prefix) const;
+  // Adds those that an upgraded router advertises.
+  void list_boxes_prefixes(std::set<IpPrefix>& prefixes) const;
   bool has_further_prefixes() const { return !further_prefixes_.empty(); }
   // Of the longest prefix that holds all of `subnet`.
   std::span<const Advertiser> advertisers(const IpPrefix& subnet) const;

@@ -159,8 +159,10 @@ void IgpAgent::follow_igp(Instant now) try {
   if (has_news) choice_ = choose_on(map);
   host_.keep();
   if (!has_news && state_.map) return;
-  if (std::exchange(state_.map, map) != map)
-    state_.is_detour = std::make_shared<DetourTest>(IgpDetours(map, self_));
+  if (std::exchange(state_.map, map) != map) {
+    map->list_boxes_prefixes(once_advertised_);
+    state_.is_detour = std::make_shared<DetourTest>(IgpDetours(map, self_, once_advertised_));
+  }
   state_.unusable = choice_.unusable;
   state_.problem.clear();
   ports_->want(choice_.tunnels, Instant::clock::now());

@@ -64,6 +64,7 @@ class IgpAgent {
   std::vector<SharedKey> keys_;
   std::shared_ptr<const RouteTable> routes_;
   std::shared_ptr<const PrefixTable> prefixes_;
+  std::set<IpPrefix> once_advertised_;  // In the IGP, by a box.
   IgpState state_;
   IgpState published_;
   IgpReader reader_;
