@@ -154,18 +154,6 @@ std::vector<Lookup> lookups_into_device(RouterId router, const KernelSettings& t
   return lookups;
 }
 
-// No rule compares two tables' prefixes. So for each length in the router's, longest first, the main table is
-// asked for a longer one. A prefix whose length is not yet known loses to all but the main table's default.
-// Nor can a rule pass over a route that discards, so the prefixes that those hide come first
-// (IgpRoutes).
-std::vector<Lookup> lookups_beside_igp(RouterId router, TableLengths::Lengths lengths) {
-  lengths.insert(0);
-  std::vector<Lookup> lookups{{inward_bypass_of(router)}};
-  for (const std::uint8_t length : lengths)
-    lookups.insert(lookups.begin() + 1, {{kMainTable, length + 1U}, {capture_table_of(router), length}});
-  return lookups;
-}
-
 // A reverse path filter checks a circuit's sources by these same rules, and asymmetric traffic passes only if
 // they find its source. Then rule P3 is left to stop what has no exit here.
 std::vector<Lookup> lookups_from_device(RouterId router, std::uint32_t followed, bool has_filter) {
@@ -322,9 +310,9 @@ void use_own_names(std::vector<std::string>& circuits) {
 
 Capture::Capture(RouterId router, CaptureSettings settings, KernelSettings tables)
     : router_(router), settings_(std::move(settings)), tables_(tables), has_work_(true) {
-  if (!is_beside_igp() && !has_fence(tables)) return;
+  if (!has_fence(tables)) return;
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6})
-    lengths_.try_emplace(family, is_beside_igp() ? capture_table_of(router) : fence_table_of(router), family);
+    lengths_.try_emplace(family, fence_table_of(router), family);
 }
 
 void Capture::end() const {
@@ -366,8 +354,7 @@ void Capture::keep(int device) {
     if (is_beside_igp() || selector.source) selector.marks = Marks::kUnmarked;
     const TableLengths::Lengths& found = lengths[selector.family];
     const unsigned shortest = found.empty() ? IpAddress{selector.family}.bits() : *found.begin();
-    rules[selector] = is_beside_igp() ? lookups_beside_igp(router_, found)
-                                      : lookups_into_device(router_, tables_, shortest);
+    rules[selector] = lookups_into_device(router_, tables_, shortest);
   }
   // The router may choose this host's own exit for what the host sends, so the host must take that back.
   has_lifted_source_check_ = accept_own_sources(*interface, tables_.follow_table.has_value());

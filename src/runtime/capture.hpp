@@ -6,7 +6,7 @@
 // restart finds them in place.
 //
 // Beside BGP, other rules keep what has left the device from entering it again. Beside an IGP the router's
-// table is its install_table, and the longest prefix of that and the main one wins.
+// table is its install_table, and IgpRoutes makes the longest prefix of that and the main one win.
 #pragma once
 
 #include "common/base/ids.hpp"
@@ -37,7 +37,7 @@ class Capture {
   RouterId router_{};
   CaptureSettings settings_;
   KernelSettings tables_;
-  std::map<IpFamily, TableLengths> lengths_;  // Of the installed table beside an IGP, or of the fence.
+  std::map<IpFamily, TableLengths> lengths_;  // Of the fence.
   bool has_work_ = false;
   bool is_first_look_ = true;
   bool has_lifted_source_check_ = false;

@@ -48,7 +48,9 @@ void DiscardBypass::mend() {
 }
 
 bool DiscardBypass::is_bypassed(const IpAddress& address, ExitTable::Match in_main) const {
-  return in_main.is(Exit::Kind::kDiscard) && in_main.length < (followed_ != nullptr ? address.bits() : 1);
+  if (followed_ != nullptr) return in_main.is(Exit::Kind::kDiscard) && in_main.length < address.bits();
+  return in_main.length == 0 && (in_main.is(Exit::Kind::kDiscard) ||
+                                 (address.family == IpFamily::kV6 && in_main.is(Exit::Kind::kOwn)));
 }
 
 // Or is such a one itself.

@@ -4,6 +4,9 @@
 // there would hide the customers inside it, and an unreachable default route everything. Two tables come
 // before it, one for captured packets and one for those from the device. They are empty unless it has such a
 // route, and they throw what it has a longer route for.
+//
+// Nor does a rule always pass over an IPv6 default route that delivers. Linux takes the length from a cached
+// route, which may be a path MTU's, or another prefix's with the same next hop object.
 #pragma once
 
 #include "common/base/ids.hpp"

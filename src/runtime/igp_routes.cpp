@@ -18,10 +18,16 @@ IgpRoutes::IgpRoutes(RouterId router, int device, const RouteWriter& installed)
   remove_routers_routes_by(device, inward_bypass_of(router));
 }
 
+// The rules pass over a default route unless it discards, but over IPv6's not always (see DiscardBypass). A
+// box's own default route takes that risk, or the whole main table would have to be thrown.
 void IgpRoutes::place(const IpPrefix& prefix) {
-  const bool is_discarded = !unread_.contains(prefix.address.family) && installed_.has(prefix) &&
-                            main_.exits().find(prefix.address, prefix.length + 1).is(Exit::Kind::kDiscard);
-  bypass_.set(prefix, is_discarded ? std::optional(WrittenRoute{1, {{device_}}}) : std::nullopt);
+  const ExitTable::Match in_main = main_.exits().find(prefix.address, prefix.length + 1);
+  const bool is_in_the_way =
+      in_main.is(Exit::Kind::kDiscard) || in_main.length > 0 ||
+      (in_main.exits != nullptr && prefix.address.family == IpFamily::kV6 && prefix.length > 0);
+  const bool is_bypassed =
+      is_in_the_way && !unread_.contains(prefix.address.family) && installed_.has(prefix);
+  bypass_.set(prefix, is_bypassed ? std::optional(WrittenRoute{1, {{device_}}}) : std::nullopt);
 }
 
 bool IgpRoutes::has_route(const IpPrefix& prefix) {

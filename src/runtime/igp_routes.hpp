@@ -1,8 +1,8 @@
 // Follows the main table for a router beside an IGP, and leads the boxes' prefixes round the routes there
-// that discard and are no longer.
+// that are no longer.
 //
-// The rules ask the main table before the router's, and none can pass over a route that discards (see
-// Capture). So such a prefix also stands in a table that comes before both.
+// The rules ask the main table before the router's (see Capture), and no rule compares two tables' prefixes.
+// So such a prefix also stands in a table that comes before both, with throws for the longer routes.
 #pragma once
 
 #include "common/base/ids.hpp"

@@ -9,13 +9,14 @@ from customers import Customer, ip_packet
 from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_bgp_tables import INTERNET, borders, leaves_by, route
+from test_capture import SHARE_A_NEXT_HOP, site, way_after
 from test_links_through_the_network import TUNNEL, tunnelled_link
 from test_tun_device import two_hosts
 from test_wrong_exits import enter_at_south
 from wired_hosts import endpoint
 
 pytestmark = pytest.mark.root
-__all__ = ["borders"]
+__all__ = ["borders", "site"]
 
 
 @known_issue("the router does not know where the tunnel ends")
@@ -96,3 +97,20 @@ def test_a_restarted_owner_serves_an_asymmetric_source_as_soon_as_any_other(netw
     sender, receiver = Customer(a), Customer(b)
     # A busy host may sleep through the second in which it is refused.
     expect_owed(any(map(is_refused, range(5))), False, True)
+
+
+@known_issue("Linux judges a rule's suppress_prefixlength by the route that it has cached")
+def test_a_borders_ipv6_default_route_in_the_main_table_takes_no_captured_packet(borders):
+    route(borders, "edge", INTERNET, "north")
+    leaves_by(borders, "first")
+    host = borders.hosts["edge"]
+    host.sh(SHARE_A_NEXT_HOP)
+    expect_owed("spare" in {way_after(host.sh, "fd99::1", NEAR_NORTH[1]) for _ in range(5)}, False, True)
+
+
+@known_issue("Linux judges a rule's suppress_prefixlength by the route that it has cached")
+def test_a_hosts_ipv6_route_keeps_its_captured_packets_though_the_default_one_shares_its_next_hop(site):
+    host = site.hosts[0]
+    host.sh(SHARE_A_NEXT_HOP)
+    wait_for(lambda: "throw fd99::/48" in host.sh("ip -6 route show table all"), "the router to read it")
+    expect_owed("pl0" in {way_after(host.sh, "fd98::1", "fd99::2") for _ in range(5)}, False, True)

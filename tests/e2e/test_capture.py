@@ -1,5 +1,6 @@
 """Hosts that capture traffic by rule, and filter their circuits, as docs/hosts.md says."""
 import json
+import os
 import re
 import sys
 import time
@@ -89,6 +90,27 @@ def test_generated_files_capture_circuits_and_the_hosts_own_addresses_and_nothin
         wait_for_ping(host, *ends)
     for question in "10.2.0.1", "fd00:2::1", "10.2.0.1 from 192.0.2.0", "10.2.0.1 from 10.1.0.1 mark 0x20":
         assert "dev office" in host.sh(f"ip route get {question}")
+
+
+def way_after(sh, earlier, captured):
+    """The interface for a captured packet, just after the host's own has left its route in a core's cache."""
+    core = min(os.sched_getaffinity(0))
+    lines = f"nexthop replace id 777 dev spare\nroute get {earlier}\nroute get {captured} iif cust1"
+    return re.findall(r" dev (\S+)", sh(f"echo '{lines}' | taskset -c {core} ip -6 -batch -"))[-1]
+
+
+SHARE_A_NEXT_HOP = ("ip link add spare up type veth peer name its_peer; ip link set its_peer up;"
+                    "ip -6 nexthop add id 777 dev spare; ip -6 route add default nhid 777 metric 1;"
+                    "ip route add fd99::/48 nhid 777")
+
+
+def test_an_ipv6_default_route_takes_no_captured_packet_though_a_longer_one_shares_its_next_hop(site):
+    host = site.hosts[0]
+    host.sh(SHARE_A_NEXT_HOP)
+    wait_for(lambda: "throw fd99::/48" in host.sh("ip -6 route show table all"), "the router to read it", 5)
+    assert way_after(host.sh, "fd99::1", "fd00:2:7::2") == "pl0"
+    assert way_after(host.sh, "fd99::1", "fd99::2") == "spare"
+    site.wait_for_customers()
 
 
 @pytest.mark.parametrize("destination", ["10.2.7.2", "fd00:2:7::2"])

@@ -11,6 +11,7 @@ import time
 import pytest
 
 from routers import wait_for
+from test_capture import SHARE_A_NEXT_HOP, way_after
 from test_sentinel import sentinel_of
 from test_stock_routers import FIRST, SECOND, delivers, is_carried, model, run_from_page, stock, traffic
 
@@ -157,6 +158,23 @@ def test_a_covering_prefix_takes_nothing_that_the_host_has_a_longer_route_for(ma
         assert errors.recv(999)[20] == 11, "time exceeded"
 
 
+def test_a_boxs_rules_do_not_grow_with_the_lengths_of_prefixes_nor_yield_to_a_cached_route(make_network):
+    def sh(text):
+        return network.run_in(FIRST, "sh", text)
+
+    network = make_network([(1, 3, 10), (3, 2, 10)])
+    route_ipv6(network)
+    prefixes = "".join(f'"20.0.0.0/{length}", ' for length in range(8, 20))
+    upgrade(network, FIRST, patient)
+    upgrade(network, SECOND, lambda text: patient(text).replace('["172', f'[{prefixes}"fd00:2::/64", "172'))
+    network.await_igp()
+    sh(SHARE_A_NEXT_HOP + "; ip route add fd99::/96 nhid 777")
+    wait_for(lambda: is_carried(network) and way_after(sh, "fd99::1", "fd00:2::1") == "pl0", "the capture")
+    time.sleep(1.5)  # The rules are looked at once a second.
+    assert way_after(sh, "fd99::1", "fd00:2::1") == "pl0"
+    assert sh("ip rule show iif cust1").count("\n") == 3
+
+
 def test_a_prefix_that_the_igp_has_moved_is_not_carried_to_its_old_box(make_network):
     network = make_network([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
     for router in FIRST, SECOND:
@@ -245,13 +263,27 @@ def test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_
     wait_for(lambda: way_of_customers(network) == "pl0", "its return")
 
 
+def test_a_prefix_that_the_igp_has_withdrawn_is_left_to_its_covering_route(start):
+    network = start([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
+    prefix = f"{stock.customer_address(stock.CARRIED, SECOND, 0)}/28"
+    network.run_in(3, "ip route add 172.16.0.0/12 dev cust1")
+    network.frrs[3].configure("router ospf", "redistribute kernel")
+    network.run_in(SECOND, "ip link set cust1 down")
+    wait_for(lambda: network.run_in(FIRST, "ip route show 172.16.0.0/12") and
+             not network.run_in(FIRST, f"ip route show {prefix}"), "the IGP to withdraw it")
+    wait_for(lambda: way_of_customers(network) == "e0", "the IGP's route", 2)
+    network.run_in(SECOND, "ip link set cust1 up")
+    wait_for(lambda: way_of_customers(network) == "pl0", "its return")
+
+
 def test_an_aggregate_that_the_host_discards_takes_nothing_from_the_igps_longer_routes(make_network):
     network = make_network([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
     network.run_in(FIRST, "ip route add blackhole 172.0.0.0/8")
     upgrade(network, FIRST, patient)
     upgrade(network, SECOND, lambda text: patient(text).replace('["172', '["172.0.0.0/8", "172'))
     network.await_igp()
-    wait_for(lambda: "suppress_prefixlength 7 " in network.run_in(FIRST, "ip rule"), "the aggregate's rule")
+    wait_for(lambda: "172.0.0.0/8 dev pl0 table 1120100001" in network.run_in(FIRST, "ip route show table 0"),
+             "the aggregate's route")
     time.sleep(1)
     assert way_of_customers(network, 3) == "e0"
 
