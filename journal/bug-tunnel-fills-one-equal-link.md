@@ -24,6 +24,6 @@ Small flows so leave the full link, and the large one goes from link to link bef
 
 **Tests.** `test_a_large_flow_that_fills_one_equal_link_costs_other_flows_less_than_with_the_igp`, and `StrandMoves`.
 
-**Left.** When the links together are nearly full, all flows still lose. With four links of 4 Mbit/s and 12 offered, most flows lost in 5 of 12 runs; with links of 6, in none of 12. The expected failure was written with links of 4, and has links of 2.5 so that it fails every time (`test_stock_known_issues.py`).
+**Left.** When the links together are nearly full, all flows still lose. With four links of 4 Mbit/s and 12 offered, most flows lost in 5 of 12 runs; with links of 6, in none of 12. Of 48 later runs with links of 4, on busy cores, 5 lost more of the small flows' packets than the IGP alone would (up to 15% against 8%), and 29 under 2%. So the plain test keeps links of 6. The expected failure was written with links of 4, and has links of 2.5 so that it fails every time (`test_stock_known_issues.py`).
 
 **Cost.** A move can reorder a flow. About 15% of a flow that fits no link came out of order, where 18 to 50% had been lost. On links with room it was 3 to 5 packets of 5,000 in each of six runs; before, none in four runs, and 161 and 549 in two.
