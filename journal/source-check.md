@@ -21,6 +21,9 @@ It was never the whole of it. A customer's packet to an unused address of its ow
 The costs: a router with a default route admits any source, and one with an aggregate admits the parts that others advertise.
 A customer can forge the source of an ICMP error, though only about its own addresses, and errors draw no answers.
 
+Beside BGP the kernel has only the best routes, so a customer's backup circuit is refused. We tried to have BIRD write that circuit's route too, at a worse metric, by a pipe and a second kernel protocol.
+BIRD 2.0 does not start that one: "Kernel table 102 already registered". In the main table the route would override BGP's choice.
+
 ## Keeping a delivered packet out
 
 Only the last row was built; the rest were given up on paper. It has since given way to [a memory of single packets](bug-packets-refused-or-delivered-again.md).

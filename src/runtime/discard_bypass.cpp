@@ -49,8 +49,11 @@ void DiscardBypass::mend() {
 
 bool DiscardBypass::is_bypassed(const IpAddress& address, ExitTable::Match in_main) const {
   if (followed_ != nullptr) return in_main.is(Exit::Kind::kDiscard) && in_main.length < address.bits();
-  return in_main.length == 0 && (in_main.is(Exit::Kind::kDiscard) ||
-                                 (address.family == IpFamily::kV6 && in_main.is(Exit::Kind::kOwn)));
+  if (in_main.exits == nullptr || in_main.length != 0) return false;
+  const Exit* const best = std::ranges::find(*in_main.exits, IpPrefix{}, &Exit::sources);
+  return best != in_main.exits->end() &&
+         (best->kind == Exit::Kind::kDiscard ||
+          (best->kind == Exit::Kind::kOwn && address.family == IpFamily::kV6));
 }
 
 // Or is such a one itself.

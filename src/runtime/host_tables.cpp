@@ -16,8 +16,12 @@ constexpr Duration kLongestWaitForMain = 1s;
 HostTables::HostTables(RouterId router, std::optional<std::uint32_t> followed, std::vector<IpPrefix> captured)
     : router_(router), captured_(std::move(captured)) {
   if (followed) followed_ = std::make_unique<FollowedTable>(*followed, router);
-  if (followed != kMainTable)
-    main_ = std::make_unique<TableExits>(kMainTable, [](std::optional<TableCopy::Via> /*lost*/) {});
+  if (followed == kMainTable) return;
+  // With no followed table nothing is forwarded by these, and a route by source must be thrown like any
+  // other.
+  main_ = std::make_unique<TableExits>(
+      kMainTable, [](std::optional<TableCopy::Via> /*lost*/) {},
+      followed ? TableExits::BySource::kIgnored : TableExits::BySource::kFollowed);
 }
 
 bool HostTables::update(int device) {

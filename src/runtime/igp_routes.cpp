@@ -13,7 +13,8 @@ constexpr Duration kThrowsLinger = 60s;
 IgpRoutes::IgpRoutes(RouterId router, int device, const RouteWriter& installed)
     : device_(device),
       installed_(installed),
-      main_(kMainTable, [](std::optional<TableCopy::Via> /*lost*/) {}),
+      main_(
+          kMainTable, [](std::optional<TableCopy::Via> /*lost*/) {}, TableExits::BySource::kFollowed),
       bypass_(inward_bypass_of(router), main_, kThrowsLinger) {
   remove_routers_routes_by(device, inward_bypass_of(router));
 }

@@ -113,6 +113,17 @@ def test_an_ipv6_default_route_takes_no_captured_packet_though_a_longer_one_shar
     site.wait_for_customers()
 
 
+def test_a_hosts_ipv6_route_by_source_keeps_its_captured_packets_beside_a_default_route(site):
+    def way(source):
+        return host.sh(f"ip route get fd98::1 from {source} iif cust1")
+
+    host = site.hosts[0]
+    wait_for(lambda: "default dev pl0 table 112" in host.sh("ip -6 route show table all"), "the bypass")
+    host.sh("ip route add fd98::/48 from fd00:1:7::2 dev office")
+    wait_for(lambda: "dev office" in way("fd00:1:7::2"), "the host's route", 5)
+    assert "dev pl0" in way("fd00:1:7::3")
+
+
 @pytest.mark.parametrize("destination", ["10.2.7.2", "fd00:2:7::2"])
 def test_tcp_hears_of_a_far_circuits_smaller_mtu(site, destination):
     site.hosts[1].sh("ip link set cust1 mtu 1300")
