@@ -21,5 +21,5 @@ The model now plans pairs too, so `--each-failure` there had tried 403 failures 
 **Capacity.** At 95% of the planned figure routers lost over 0.5%, or at 115% nothing, in 37 of 40 networks before, and in 2 now (5 of 150).
 
 **Later.** Of 200 networks, ten were off by over 1.5 points, and by 5.6 at worst. In nine of them the routers lost more than planned, though the plan's balancing had come to rest. `test_no_plan_is_off_by_over_one_and_a_half_points` is expected to fail.
-Over 40 s the gap halved or more in three of seven, so routers also settle later than the test looks. One cause needs no balancing at all. A lone link of 4 Mbit/s, offered 4.4 in packets of 300 bytes, loses 20.5% where the plan says 20.3%. With half as much again the other way, the pair loses 16.3% where the plan says 13.5%.
+Over 40 s the gap halved or more in four of seven, so routers may also settle later than the test looks. One cause needs no balancing at all. A lone link of 4 Mbit/s, offered 4.4 in packets of 300 bytes, loses 20.5% where the plan says 20.3%. With half as much again the other way, the pair loses 16.3% where the plan says 13.5%.
 That is probably the acknowledgements of the other way's many small datagrams, which the plan leaves out: the gap is gone when that way is full and bundles them, and at 25 Mbit/s. No model of them was built.
