@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <regex>
@@ -520,6 +521,32 @@ TEST_F(Generate, AnEncryptedLinkReturnsSoInTheRunInWhichItsTwinLeaves) {
   generate({{"a", "b"}}, "link = [" + own + "]");
   generate({{"a", "b"}}, R"(link = [{ name = ["a", "b"], interfaces = ["a1", "b1"] }])");
   EXPECT_TRUE(config("a").router.ports.at(0).encrypt);
+}
+
+struct StandIn : Generate {
+  PortSettings port_on_return(const std::string& settings = "") {
+    generate(
+        {{"a", "b"}},
+        R"(link = [{ name = ["a", "b"], interfaces = ["a0", "b0"], encrypt = true, mtu_bytes = 1400 }])");
+    const std::string stand_in = R"(link = [{ name = ["a", "b"], interfaces = ["a1", "b1"] })";
+    generate({{"a", "b"}}, stand_in + "]");
+    generate({{"a", "b"}, {"a", "b"}},
+             stand_in + R"(, { name = ["a", "b", 1], interfaces = ["a0", "b0"])" + settings + " }]");
+    PortSettings port = config("a").router.ports.back();
+    EXPECT_EQ(config("a").interfaces.at(port.number), "a0");
+    return port;
+  }
+};
+
+TEST_F(StandIn, AnEncryptedLinkReturnsSoBesideIt) { EXPECT_TRUE(port_on_return().encrypt); }
+
+TEST_F(StandIn, TheInventoryCanKeepALinkBesideItPlain) {
+  EXPECT_FALSE(port_on_return(", encrypt = false").encrypt);
+}
+
+TEST_F(StandIn, StillKeepsTheOtherSettingsOfALinkThatReturns) {
+  const PortSettings port = port_on_return();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port.mtu, 1400), "port.mtu");
 }
 
 TEST_F(Generate, ANewLinkOnANewWireIsNotTakenForOneThatReturns) {

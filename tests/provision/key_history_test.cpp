@@ -130,6 +130,23 @@ TEST_F(KeyHistory, ARollEndsWithoutTheOldKeyWhereverItsStepsAreCutShort) {
   }
 }
 
+TEST_F(KeyHistory, AFirstDropThatIsCutShortCanBeRepeatedInAnyOrderOfTheLinks) {
+  bool was_cut = true;
+  for (int moment = 1; std::exchange(was_cut, false); ++moment) {
+    SCOPED_TRACE(moment);
+    fs::remove_all(folder);
+    links = {{0, 1}, {1, 2}, {2, 3}, {3, 0}, {1, 3}, {0, 2}};
+    generate();
+    const SharedKey of_network = config(0).router.keys.front();
+    generate({true});
+    generate({false, kUse});
+    std::ranges::reverse(links);
+    was_cut = cut_short(moment, {false, kDrop});
+    generate({false, kDrop});
+    ASSERT_EQ(files_with(of_network), 0U);
+  }
+}
+
 TEST_F(KeyHistory, DrawnRenamesAndCutRunsChangeNoKeyAndSpreadNone) {
   std::mt19937 random(1);
   const auto moment = [&] { return static_cast<int>(1 + random() % 14); };

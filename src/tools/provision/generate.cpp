@@ -387,6 +387,29 @@ void apply_other_settings(const Topology& topology, const NumberedTopology& numb
   }
 }
 
+// A new link may be one that returns, whose port and settings its stand-in has taken over. So it is encrypted
+// if one beside it is, unless the inventory decides that for either.
+void encrypt_new_twins(Draft& draft, std::vector<std::string>& warnings) {
+  const auto is_given = [&](const PortSettings& port) {
+    const auto values = draft.given.ports.find(port.number);
+    return values != draft.given.ports.end() && values->second.contains({"", "encrypt"});
+  };
+  std::vector<PortSettings>& ports = draft.config.router.ports;
+  std::set<RouterId> hidden_towards;
+  for (const PortSettings& port : ports) {
+    if (port.encrypt && !is_given(port)) hidden_towards.insert(port.neighbor_id);
+  }
+  for (PortSettings& port : ports) {
+    if (!hidden_towards.contains(port.neighbor_id) || is_given(port) ||
+        std::ranges::count(draft.unwired_ports, port.number, &PortSettings::number) > 0)
+      continue;
+    port.encrypt = true;
+    warnings.push_back(
+        fmt::format("the new port {} of {} gets `encrypt`, as another to that neighbour has it",
+                    raw(port.number), in_quotes(draft.config.router.name)));
+  }
+}
+
 std::vector<std::string> warnings_for(const std::vector<Draft>& drafts) {
   std::vector<ConfigFile> files;
   files.reserve(drafts.size());
@@ -592,6 +615,7 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
     std::ranges::move(record.keep_given(draft.unwired_ports, in_map, draft.config, keeps),
                       std::back_inserter(warnings));
   apply_other_settings(topology, numbered, options.inventory, drafts);
+  for (Draft& draft : drafts) encrypt_new_twins(draft, warnings);
   for (const Draft& draft : drafts) record.note(draft.config.router.id, draft.given);
   std::ranges::move(own_keys.provide(topology, numbered, options.inventory, options.keys, new_keys, record),
                     std::back_inserter(warnings));

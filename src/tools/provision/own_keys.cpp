@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <functional>
 #include <iomanip>
 #include <sstream>
 
@@ -212,14 +213,18 @@ class KeyedLink {
   }
 
   // An end that lacks a key takes their order from the other, or one that it has dropped would seem new.
+  // What it has dropped goes first of all, since a network's key is the oldest of its other links too.
   void restore_ages(const Keys& keys) {
     const auto is_ours = [&](const SharedKey& key) { return std::ranges::count(keys, key) > 0; };
     const auto count = [&](const End& end) { return std::ranges::count_if(end.holder.held, is_ours); };
     const auto [poorer, richer] = std::ranges::minmax_element(ends_, {}, count);
     Keys& held = poorer->holder.held;
+    Keys by_age = richer->holder.held;
+    std::erase_if(by_age, std::not_fn(is_ours));
+    if (const auto kept = std::ranges::find_first_of(by_age, held); kept != by_age.end())
+      held.insert(held.begin(), by_age.begin(), kept);
     auto younger = held.end();
-    for (auto key = richer->holder.held.rbegin(); key != richer->holder.held.rend(); ++key) {
-      if (!is_ours(*key)) continue;
+    for (auto key = by_age.rbegin(); key != by_age.rend(); ++key) {
       const auto place = std::ranges::find(held, *key);
       younger = place != held.end() ? place : held.insert(younger, *key);
     }
