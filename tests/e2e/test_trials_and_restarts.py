@@ -197,6 +197,43 @@ def test_a_backup_does_not_override_what_was_confirmed_while_the_state_folder_wa
     assert a.port(1)["cost"] == 30
 
 
+@pytest.mark.parametrize("confirm_again", [None, "reload", "restart"])
+def test_a_backup_undoes_rejected_files_that_return_with_it_unless_confirmed_since(a, confirm_again):
+    undo(a)
+    backup = shutil.copytree(a.state, a.network.folder / "backup")
+    a.config["port"][0]["cost"] = 30
+    a.reload()
+    a.config["port"][0]["cost"] = 20
+    if confirm_again == "reload":
+        a.reload()
+    elif confirm_again == "restart":
+        a.kill()
+        a.start()
+        a.run("reload", "--dry-run")  # It waits for what the start has yet to write.
+    a.kill()
+    shutil.rmtree(a.state)
+    backup.rename(a.state)
+    for _ in range(2):
+        a.start()
+        assert a.port(1)["cost"] == (20 if confirm_again else 10)
+        a.kill()
+
+
+def test_a_file_that_loses_its_socket_during_a_trial_is_undone_with_it(network):
+    a = network.add("a")
+    a.socket = network.folder / "named"
+    a.config["control_socket"] = str(a.socket)
+    a.start()
+    a.config["name"] = "tried"
+    try_for(600, a)
+    del a.config["control_socket"]
+    a.write()
+    a.write = lambda: None
+    a.kill()
+    a.start()
+    assert a.json("show", "config")["name"] == "a"
+
+
 @known_issue("it then looks the same as a folder that has been moved to a new host")
 def test_a_backup_from_a_trial_overrides_no_confirmed_files_on_a_rebuilt_host(a):
     try_for(600, a)

@@ -24,6 +24,7 @@ constexpr const char* kFallbackFile = "fallback.toml";
 constexpr const char* kTriedFile = "tried";
 constexpr const char* kUndoneFile = "undone";
 constexpr const char* kDeadlineFile = "deadline";
+constexpr std::string_view kNamedSocket = " names its socket\n";
 constexpr std::string_view kChecksumLead = "# checksum ";
 
 // In nanoseconds since 1970. A copy of a file can keep only the first.
@@ -86,6 +87,12 @@ std::string fingerprint(const fs::path& file, RouterConfig config) {
   return hash_of(text);
 }
 
+// The same wherever its files lie.
+std::string hash_without_places(RouterConfig config) {
+  if (config.igp) config.igp->frr_sockets.clear();
+  return hash_of(text_with_keys(with_places_of({}, std::move(config))));
+}
+
 // It comes first, since a configuration that has lost its end may still load.
 std::string with_checksum(std::string_view text) {
   return fmt::format("{}{}\n{}", kChecksumLead, hash_of(text), text);
@@ -135,9 +142,10 @@ bool is_unconfirmed(const fs::path& file, const RouterConfig& places, const std:
   if (!(record >> end >> fallback_made >> mark_made))
     return is_undone ? is_marked : edited.written <= fallback.written || edited.written >= fallback.made;
   const TrialNotes notes(file, places);
-  if (notes.is_settled(fallback_made)) return false;
   const bool is_copy = fallback_made != fallback.made && mark_made != times_of(mark).made;
   const bool was_tried = is_marked || (print && text_if_any(state_dir / kTriedFile).starts_with(*print));
+  // The files may have been restored with it. If they load, `places` is all that they say.
+  if (notes.is_settled(fallback_made)) return was_tried && !notes.is_confirmed(hash_without_places(places));
   if (print && (is_undone || (is_copy && fallback_made != notes.open_trial()))) return was_tried;
   if (is_undone) end = std::min(end, times_of(mark).written);
   // An older file may have been put in place since, unless the files were copied with the folder.
@@ -150,8 +158,20 @@ fs::path noted_folder(const fs::path& file, const RouterConfig& places) {
   return !folder.empty() && has_fallback(folder) ? folder : "";
 }
 
+bool has_default_socket(const fs::path& file, const RouterConfig& config) {
+  return config.control_socket == fs::path(file).replace_extension(".sock");
+}
+
+// The default may be in a folder that the router cannot write.
+bool has_lost_socket(const fs::path& file, const RouterConfig& in_files) {
+  return has_default_socket(file, in_files) &&
+         text_if_any(in_files.state_dir / kDeadlineFile).ends_with(kNamedSocket);
+}
+
 std::optional<FallbackStart> read_fallback(const fs::path& file, const RouterConfig& in_files) {
   if (!has_fallback(in_files.state_dir)) return fallback_for_bad_files(file);
+  if (auto start = has_lost_socket(file, in_files) ? fallback_for_bad_files(file) : std::nullopt)
+    return start;
   const std::string text = read_text_file(in_files.state_dir / kFallbackFile, kMaxTomlBytes);
   const RouterConfig fallback = parse_fallback(text, in_files.state_dir / kFallbackFile);
   const RouterConfig to_compare = with_places_of(fallback, in_files);
@@ -195,7 +215,8 @@ std::string store_fallback(const fs::path& file, const RouterConfig& known_good,
     const auto deadline = std::chrono::system_clock::now().time_since_epoch() + patience;
     write_text_file(folder / kTriedFile, print + '\n', Readers::kOwnerOnly, Outlasts::kPowerCut);
     write_text_file(folder / kDeadlineFile,
-                    fmt::format("{} {} {}\n", deadline / 1ns, trial, times_of(folder / kTriedFile).made),
+                    fmt::format("{} {} {}{}", deadline / 1ns, trial, times_of(folder / kTriedFile).made,
+                                has_default_socket(file, known_good) ? "\n" : kNamedSocket),
                     Readers::kOwnerOnly, Outlasts::kPowerCut);
     if (fs::remove(folder / kUndoneFile)) sync_folder(folder);
   } catch (const std::exception&) {
@@ -227,14 +248,18 @@ void mark_undone(const fs::path& state_dir, const std::string& fingerprint) {
   write_text_file(state_dir / kUndoneFile, fingerprint + '\n', Readers::kOwnerOnly, Outlasts::kPowerCut);
 }
 
-void discard_fallback(const fs::path& file, const RouterConfig& places) {
-  const fs::path& state_dir = places.state_dir;
-  TrialNotes notes(file, places);
+void note_confirmed(const fs::path& file, const RouterConfig& confirmed) {
+  if (TrialNotes notes(file, confirmed); !notes.is_empty()) notes.settle(0, hash_without_places(confirmed));
+}
+
+void discard_fallback(const fs::path& file, const RouterConfig& confirmed) {
+  const fs::path& state_dir = confirmed.state_dir;
+  TrialNotes notes(file, confirmed);
   std::int64_t end = 0;
   std::int64_t trial = 0;
   // The folder may have been lost, and a backup of it come later.
   if (!(std::ifstream(state_dir / kDeadlineFile) >> end >> trial)) trial = notes.open_trial();
-  notes.settle(trial);
+  if (trial != 0 || !notes.is_empty()) notes.settle(trial, hash_without_places(confirmed));
   if (!has_fallback(state_dir)) return;
   for (const char* name : {kFallbackFile, kTriedFile, kUndoneFile, kDeadlineFile})
     fs::remove(state_dir / name);

@@ -20,7 +20,9 @@ std::string store_fallback(const std::filesystem::path& file, const RouterConfig
 std::optional<std::string> unconfirmed_files(const std::filesystem::path& file);
 // From now on it does so only while its files have this fingerprint, or that which was tried.
 void mark_undone(const std::filesystem::path& state_dir, const std::string& fingerprint);
-void discard_fallback(const std::filesystem::path& file, const RouterConfig& places);
+void discard_fallback(const std::filesystem::path& file, const RouterConfig& confirmed);
+// So that no backup of an earlier trial undoes it.
+void note_confirmed(const std::filesystem::path& file, const RouterConfig& confirmed);
 
 struct FallbackStart {
   RouterConfig config;

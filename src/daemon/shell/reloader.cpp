@@ -36,7 +36,7 @@ Reloader::Reloader(Router& router, std::filesystem::path file, RouterConfig load
                    std::optional<std::string> undone, std::future<bool> has_fallback)
     : router_(router),
       file_(std::move(file)),
-      places_{.state_dir = loaded.state_dir, .control_socket = loaded.control_socket},
+      state_dir_(loaded.state_dir),
       loaded_(std::move(loaded)),
       has_fallback_(std::move(has_fallback)),
       worker_([this] {
@@ -44,7 +44,14 @@ Reloader::Reloader(Router& router, std::filesystem::path file, RouterConfig load
         while (std::optional<Job> job = wait_for_job()) job->task();
         retry_store();
       }) {
-  if (undone) note_undone(std::move(*undone), false);
+  if (undone) {
+    note_undone(std::move(*undone), false);
+  } else if (!has_fallback_.valid()) {
+    queue("note", [this] {
+      note_confirmed(file_, last_loaded());
+      return json();
+    });
+  }
 }
 
 Reloader::~Reloader() {
@@ -72,6 +79,11 @@ Reloader::Outcome Reloader::dry_run(bool on_trial) {
 RouterConfig Reloader::in_force() {
   const std::lock_guard lock(config_mutex_);
   return with_commands(loaded_, loaded_.router, router_.inbox().call([this] { return router_.settings(); }));
+}
+
+RouterConfig Reloader::last_loaded() {
+  const std::lock_guard lock(config_mutex_);
+  return loaded_;
 }
 
 void Reloader::note_cost(PortNumber port, std::uint32_t cost) {
@@ -205,7 +217,7 @@ json Reloader::keep_trial() {
 }
 
 void Reloader::forget_fallback(std::string_view done) try {
-  store_or_retry([this] { discard_fallback(file_, places_); });
+  store_or_retry([this, confirmed = last_loaded()] { discard_fallback(file_, confirmed); });
 } catch (const std::exception& error) {
   const std::string trouble =
       fmt::format("{}, but a restart may undo that ({}); the router keeps trying to store it", done,
@@ -276,7 +288,7 @@ void Reloader::note_undone(std::string fingerprint, bool may_be_edited) {
     if (const std::lock_guard lock(config_mutex_); trial_) return json();
     try {
       const std::string files = may_be_edited ? unconfirmed_files(file_).value_or(tried) : tried;
-      store_or_retry([this, files] { mark_undone(places_.state_dir, files); });
+      store_or_retry([this, files] { mark_undone(state_dir_, files); });
     } catch (const std::exception& error) {
       spdlog::error("until the disk takes the undo, a restart may ignore edits of the files: {}",
                     error.what());

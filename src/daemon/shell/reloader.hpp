@@ -58,6 +58,7 @@ class Reloader {
   Outcome queue(std::string name, std::function<nlohmann::json()> work);
   // Null once stopping.
   std::optional<Job> wait_for_job();
+  RouterConfig last_loaded();
   RouterConfig read_files();
   nlohmann::json load(std::optional<Duration> patience);
   void apply(RouterConfig edited, std::optional<Duration> patience);
@@ -74,7 +75,7 @@ class Reloader {
 
   Router& router_;
   const std::filesystem::path file_;
-  const RouterConfig places_;  // Of the state folder and the control socket, which no reload moves.
+  const std::filesystem::path state_dir_;
 
   std::mutex config_mutex_;  // Guards the next two. It is never held while waiting for the disk.
   RouterConfig loaded_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <fstream>
+#include <iomanip>
 #include <sstream>
 
 #include "common/input/text_file.hpp"
@@ -19,7 +20,9 @@ TrialNotes::TrialNotes(const fs::path& file, const RouterConfig& places) {
     std::int64_t settled = 0;
     std::int64_t open = 0;
     fs::path folder;
-    if (!(std::ifstream(note) >> settled >> open >> folder)) continue;
+    std::string confirmed;
+    if (!(std::ifstream(note) >> settled >> open >> folder >> std::quoted(confirmed))) continue;
+    confirmed_.insert(confirmed);
     settled_ = std::max(settled_, settled);
     if (open <= open_) continue;
     open_ = open;
@@ -35,10 +38,13 @@ void TrialNotes::open(std::int64_t trial, const fs::path& state_dir) {
   write();
 }
 
-void TrialNotes::settle(std::int64_t trial) {
-  if (is_settled(trial)) return;
-  settled_ = std::max(trial, open_);
-  close();
+void TrialNotes::settle(std::int64_t trial, const std::string& confirmed) {
+  if (is_settled(trial) && confirmed_ == std::set{confirmed}) return;
+  if (!is_settled(trial)) {
+    settled_ = std::max(trial, open_);
+    close();
+  }
+  confirmed_ = {confirmed};
   write();
 }
 
@@ -49,7 +55,8 @@ void TrialNotes::close() {
 
 void TrialNotes::write() const {
   std::ostringstream text;
-  text << settled_ << ' ' << open_ << ' ' << folder_ << '\n';
+  text << settled_ << ' ' << open_ << ' ' << folder_ << ' '
+       << std::quoted(confirmed_.size() == 1 ? *confirmed_.begin() : "") << '\n';
   for (const fs::path& note : files_) {
     try {
       write_text_file(note, text.str(), Readers::kOwnerOnly, Outlasts::kPowerCut);

@@ -6,6 +6,8 @@
 // trial is known by the time at which its fallback was made.
 #pragma once
 
+#include <set>
+
 #include "daemon/config/router_config.hpp"
 
 namespace plantain {
@@ -15,15 +17,19 @@ class TrialNotes {
   // Reads them. `file` is the configuration.
   TrialNotes(const std::filesystem::path& file, const RouterConfig& places);
 
+  bool is_empty() const { return settled_ == 0 && open_ == 0; }
   // It was confirmed, or later files were.
   bool is_settled(std::int64_t trial) const { return trial <= settled_; }
   // The one that is still on, or whose undo stands, and its state folder. Zero and empty if none is known.
   std::int64_t open_trial() const { return open_; }
   const std::filesystem::path& folder_of_open_trial() const { return folder_; }
+  // Whether the configuration with this hash is the last that was confirmed.
+  bool is_confirmed(const std::string& hash) const { return confirmed_.contains(hash); }
 
-  // Both log a failure.
+  // These log a failure.
   void open(std::int64_t trial, const std::filesystem::path& state_dir);
-  void settle(std::int64_t trial);
+  // `trial` is zero if only the confirmed configuration has changed.
+  void settle(std::int64_t trial, const std::string& confirmed);
 
  private:
   void close();
@@ -33,6 +39,7 @@ class TrialNotes {
   std::int64_t settled_ = 0;
   std::int64_t open_ = 0;
   std::filesystem::path folder_;
+  std::set<std::string> confirmed_;  // The notes differ if one is from a backup.
 };
 
 }  // namespace plantain
