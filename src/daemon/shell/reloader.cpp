@@ -46,9 +46,9 @@ Reloader::Reloader(Router& router, std::filesystem::path file, RouterConfig load
       }) {
   if (undone) {
     note_undone(std::move(*undone), false);
-  } else if (!has_fallback_.valid()) {
+  } else {
     queue("note", [this] {
-      note_confirmed(file_, last_loaded());
+      if (!has_fallback_.valid()) note_confirmed(file_, last_loaded());
       return json();
     });
   }
