@@ -100,6 +100,18 @@ class Triangle : public ::testing::Test {
   Instant now = kLeft;
 };
 
+TEST_F(Triangle, SamplesShowWhatWouldCrossALinkOnceTheyAreSpreadOverTime) {
+  std::vector<FlowSample> samples(SampledRoutes::kSamples, {0, 1000, RouterId{3}});
+  SampledRoutes routes;
+  routes.note({}, kShrunk, graph, {}, now);
+  routes.note(samples, kShrunk, graph, {}, now);
+  EXPECT_EQ(routes.share_over(kOnward), 1);
+  std::fill_n(samples.begin(), samples.size() / 4, FlowSample{0, 1000, RouterId{2}});
+  routes.note(samples, kShrunk, graph, {}, now);
+  EXPECT_EQ(routes.share_over(kOnward), 0.25);
+  EXPECT_EQ(routes.share_over(kBack), 0);
+}
+
 TEST_F(Triangle, LoadInTheOtherDirectionDoesNotCount) {
   load(kBack, 10, 87, 1);
   EXPECT_EQ(round(1, 4), WayRound::kOpen);

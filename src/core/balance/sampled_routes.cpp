@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "core/routing/route_tree.hpp"
 
@@ -33,6 +34,8 @@ absl::btree_set<EdgeIndex> edges_towards(RouterId egress, const RouteTree& tree,
 
 void SampledRoutes::note(std::span<const FlowSample> samples, Address link, const Graph& graph,
                          const OwnerSets& sets, Instant now) {
+  // A new sampler takes packets in a row, which may be one flow's burst.
+  if (!std::exchange(has_stride_, has_stride_ || !samples.empty())) return;
   samples_.insert(samples_.end(), samples.begin(), samples.end());
   if (samples_.size() < kSamples) return;
   samples_.erase(samples_.begin(), samples_.end() - kSamples);

@@ -27,6 +27,7 @@ class SampledRoutes {
  private:
   void reckon(Address link, const Graph& graph, const OwnerSets& sets);
 
+  bool has_stride_ = false;
   std::vector<FlowSample> samples_;
   std::optional<absl::btree_map<Address, double>> shares_;
   Instant next_reckoning_{};
