@@ -233,7 +233,11 @@ PresentFiles present_files(const std::vector<Draft>& drafts, const std::vector<R
 
 std::vector<RouterConfig> with_removed_ports(const fs::path& folder, const PresentFiles& files) {
   std::vector<RouterConfig> configs;
-  for (const auto& [id, config] : files) recall_removed_ports(folder, configs.emplace_back(*config));
+  for (const auto& [id, config] : files) {
+    RouterConfig& copy = configs.emplace_back(*config);
+    copy.listen.address = copy.listen.address.masked(0);  // So that every port can keep its address.
+    recall_removed_ports(folder, copy);
+  }
   return configs;
 }
 

@@ -18,7 +18,8 @@ fs::path file_of(const fs::path& folder, const RouterConfig& config) {
 void copy_port(const RouterConfig& from, PortSettings port, RouterConfig& to) {
   if (!port.roams && port.neighbor_address.address.family != to.listen.address.family) return;
   port.neighbor_port = port.number;  // Two may have had the same far end. The numbering gives it back.
-  if (from.listen.address != to.listen.address) port.outlet.address.reset();
+  if (!is_wildcard(to.listen.address) && from.listen.address != to.listen.address)
+    port.outlet.address.reset();
   if (from.interfaces.contains(port.number)) to.interfaces[port.number] = from.interfaces.at(port.number);
   to.router.ports.push_back(std::move(port));
 }
@@ -37,6 +38,7 @@ void recall_removed_ports(const fs::path& folder, RouterConfig& config) {
 void keep_removed_ports(const fs::path& folder, const RouterConfig& before, const RouterConfig& after) {
   const auto is_removed = [&](const PortSettings& port) { return find_port(after, port.number) == nullptr; };
   RouterConfig kept{.router = {.id = before.router.id}, .listen = before.listen, .key_file = "none"};
+  kept.listen.address = kept.listen.address.masked(0);  // So that every port can keep its address.
   for (const PortSettings& port : before.router.ports) {
     if (is_removed(port)) copy_port(before, port, kept);
   }
