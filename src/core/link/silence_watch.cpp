@@ -54,8 +54,9 @@ void SilenceWatch::compare_notes(LinkSession::Shared& others, Instant now, Liven
   strained_ = others.strained;
   if (std::exchange(samples_shared_, samples_taken_) != samples_taken_)
     others.round_trip.store(samples_[(samples_taken_ - 1) % samples_.size()], std::memory_order_relaxed);
+  // A queue that holds up the answers holds up the beats too.
   if (unanswered_.size() >= kWitnesses && present != Liveness::kDead &&
-      others.answered.load() < unanswered_.front())
+      others.answered.load() < unanswered_.front() && now >= others.beat_heard.load() + limits_.dead / 2)
     heard_ahead_of_answers_ = others.heard;
   if (unanswered_.size() < kWitnesses || (present >= Liveness::kSilent && now >= suspect_at())) return;
 

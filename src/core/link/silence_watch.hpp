@@ -105,7 +105,7 @@ class SilenceWatch {
   Instant strained_{};
   std::size_t arrivals_since_loss_ = 0;
   LinkNews link_;
-  Instant heard_ahead_of_answers_{};  // When the link was last heard, with no lane's answer past this one's.
+  Instant heard_ahead_of_answers_{};  // When the link was last heard, with no beat and no later answer.
   Instant earliest_suspect_{};
   Instant earliest_dead_{};
   Instant answers_resume_{};

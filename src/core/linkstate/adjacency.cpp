@@ -393,9 +393,10 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   // Rule F8. A neighbour with slower timers must be asked for a beat before it is given up.
   const Duration dead = std::max(wanted, std::min(timers.quiet_beat() * 5, 2 * Timers{}.quiet_beat()));
   const Duration patience = dead + session.round_trip + std::min(lateness(), timers.dead);
+  LinkSession::Shared& workers = *session.channel.session()->shared;
+  if (workers.beat_heard.load() != session.heard) workers.beat_heard = session.heard;
   const bool have_beats_stopped =
-      now >= session.heard + patience &&
-      !may_be_crowded_out(session.heard, *session.channel.session()->shared, timers, now);
+      now >= session.heard + patience && !may_be_crowded_out(session.heard, workers, timers, now);
   if (have_beats_stopped) return leave(now, can_speak() ? LinkCause::kSilence : LinkCause::kNoKeys);
   if (session.whereabouts.is_in_doubt()) {
     const Duration between_locators = std::max(timers.quiet_beat(), Timers{}.quiet_beat());

@@ -61,6 +61,7 @@ struct LinkSession {
     std::atomic<Instant> heard;  // and SilenceWatch.
     std::atomic<Instant> answered;
     std::atomic<Instant> strained;
+    std::atomic<Instant> beat_heard;  // By the control thread.
     std::atomic<Duration> round_trip;
     std::atomic<Instant> reports_free_at;  // These five are ReportBudget's.
     std::atomic<Instant> polls_free_at;
