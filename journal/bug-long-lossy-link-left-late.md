@@ -23,5 +23,4 @@ On a full link it makes a slight loss count if that never pauses, as the loss fr
 
 **Left.** Loss that begins together with its traffic, or that a full link has had all along, is judged as before.
 
-An independent model-run test then met that cost: a surge into a bucket of 200 to 400 ms on a link of 250 ms was graded in 4 of 4 runs, against none before. No more was lost in all, so the fix stays.
-`Grades.StillFallOnALongLinkWhoseBucketHidesASurgeForSeconds` shows it.
+An independent model-run test then met that cost, and [most of it is mended](bug-bucket-graded-lossy.md).

@@ -109,15 +109,25 @@ TEST(Grades, SpareALongLinkWhosePolicerASurgeMeets) {
   }
 }
 
-TEST(Grades, StillFallOnALongLinkWhoseBucketHidesASurgeForSeconds) {
-  const auto stays_clean = [](TwoEnds& pair) {
-    pair.set_both({.delay = 250ms, .mbps = 10, .queue = 0ms, .bucket_bytes = 375'000});
+// Of 10 Mbit/s, on a long link.
+bool is_spared_a_surge_into(Duration bucket, double mbps) {
+  return always(10, [=](TwoEnds& pair) {
+    pair.set_both({.delay = 250ms, .mbps = 10, .queue = 0ms});
+    pair.ends[0].fibre.bucket_bytes = 1250 * (bucket / 1ms);
     settle(pair);
     play(pair, {{5}}, 2s);
-    play(pair, {{10.5}}, 5s);
+    play(pair, {{mbps}}, 8s);
     return !was_graded(pair);
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always(10, stays_clean)), "stays_clean");
+  });
+}
+
+TEST(Grades, SpareALongLinkWhoseBucketHidesASurgeForSeconds) {
+  EXPECT_TRUE(is_spared_a_surge_into(300ms, 10.5));
+  EXPECT_TRUE(is_spared_a_surge_into(200ms, 10));
+}
+
+TEST(Grades, StillFallOnALongLinkWhoseBucketHoldsHalfASecond) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_spared_a_surge_into(500ms, 10.5)), "is_spared");
 }
 
 TEST(Grades, SpareALinkThatStallsOftenAndLosesWhatItIsSentMeanwhile) {

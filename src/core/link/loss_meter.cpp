@@ -88,7 +88,7 @@ void LossMeter::add(const LossTally& tally, Instant now) {
   const std::uint64_t number = now.time_since_epoch() / kReviewInterval;
   for (present_ = std::max(present_, number - std::min(number, kPeriods)); present_ < number;) {
     periods_[++present_ % kPeriods] = {};
-    sudden_.add(std::exchange(classes_, {}));
+    sudden_.add(std::exchange(classes_, {}), finding_.is_full);
     unspent_ = std::floor(unspent_ / 2);
   }
   at_age(0).add(tally);
@@ -150,8 +150,8 @@ double LossMeter::unqueued_part() const {
 double LossMeter::own_part(const SendersPart& overrun, Instant now) {
   const bool is_proved = finding_.is_full;
   const Duration to_examine = kRoundTripsToExamine * overrun.round_trip;
-  if (to_examine > kLongestExamination && does_harm(sudden_.share(), overrun.round_trip))
-    return unqueued_part();
+  const double sudden = std::min(sudden_.share(), sudden_.may_be_a_bucket() ? overrun.own_loss : 1);
+  if (to_examine > kLongestExamination && does_harm(sudden, overrun.round_trip)) return unqueued_part();
   if (now <= overrun_since_ + (is_proved ? kToExamineAFullLink : 0ns) + to_examine) return 0;
   LossTally troubled;
   for (const Period& period : periods_) {
@@ -159,7 +159,7 @@ double LossMeter::own_part(const SendersPart& overrun, Instant now) {
   }
   // The controller does not slow down for a slight loss, so it never says whose that is. Nor does a
   // proof end a grade while such loss goes on, since a lull in it can pass for a cure.
-  const bool is_new_and_even = sudden_.share() > 0 && !has_lately_paused();
+  const bool is_new_and_even = sudden_.share() > 0 && !sudden_.may_be_a_bucket() && !has_lately_paused();
   if ((!is_proved || finding_.grade > 0 || is_new_and_even) &&
       std::ranges::count_if(periods_, has_lost) >= kLastingPeriods &&
       troubled.missed - troubled.overtaken < kSlightShare * troubled.sent) {
