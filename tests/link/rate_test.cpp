@@ -466,6 +466,35 @@ TEST(Rate, ABurstThatTakesSecondsToCrossWithdrawsNoLink) {
   EXPECT_EQ(lost_since(pair, drained), 0);
 }
 
+TEST(Rate, AQueueThatFillsBothWaysIsNotTakenForAWaveringDelay) {
+  for (const auto& [mbps, queue] : {std::pair{3.0, 1000ms}, {10.0, 300ms}}) {
+    for (std::uint64_t seed = 1; seed <= 16; ++seed) {
+      TwoEnds pair(seed);
+      pair.set_both({.delay = 50ms, .mbps = mbps, .queue = queue});
+      settle(pair);
+      const Instant begun = pair.now;
+      play(pair, {{2 * mbps, 1200}, {.mbps = 2 * mbps, .size = 1200, .from = 1}}, 6s);
+      pair.run_for(1s);
+      std::array<std::array<double, 7>, 2> in_time{};
+      for (const TwoEnds::Packet& packet : pair.packets)
+        in_time.at(packet.from).at((packet.sent - begun) / 1s) += packet.arrivals > 0 && packet.delay <= 1s;
+      for (const auto& by_second : in_time)
+        EXPECT_GT(std::ranges::min(std::span(by_second).subspan(2, 4)), 100 * mbps / 5) << seed;
+    }
+  }
+}
+
+TEST(Rate, NoQueueIsAwaitedWhileBeatsPass) {
+  TwoEnds pair;
+  settle(pair);
+  const std::vector<Flow> both_ways{{1}, {.mbps = 1, .from = 1}};
+  play(pair, both_ways, 1s);
+  TwoEnds::End& end = pair.ends[0];
+  end.fibre.filters_out = [](ByteView, std::uint8_t tos) { return tos == 0; };
+  play(pair, both_ways, 3300ms, [&] { end.terms.session->shared->beat_heard = pair.now; });
+  EXPECT_EQ(end.verdict().liveness, Liveness::kDead);
+}
+
 TEST(Rate, TheBacklogOfAMendedLinkDoesNotOverflowAShortQueueAgainAndAgain) {
   for (Duration before = 2s; before < 2100ms; before += 20ms) {
     TwoEnds pair;

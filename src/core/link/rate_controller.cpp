@@ -40,6 +40,13 @@ constexpr double kUnevenRates = 1.4;
 
 bool is_within(double factor, double a, double b) { return a < b * factor && b < a * factor; }
 
+// No route's own delay looks so. A real queue's rounds are uneven too, if the reports meet one.
+bool is_overfilled(const Round& round) {
+  constexpr double kOverflow = 0.6;  // Of itself, no link of any use loses more.
+  return round.queue > kLongestRoute || (round.queue > kLongQueue && round.losses.share() > kOverflow &&
+                                         round.losses.missing >= ExcessLoss::kConvincing);
+}
+
 Duration duration_of(double seconds) { return std::chrono::duration_cast<Duration>(1s * seconds); }
 
 }  // namespace
@@ -86,7 +93,8 @@ void RateController::take_round(Round round, Instant now) {
     wavered_ = now;
   if (wavered_ && now > *wavered_ + round_trip() + kPaceMemory) wavered_.reset();
   if (doubted_ && rate_ > 0 && now > *doubted_ + round_trip() + kPaceMemory) doubted_.reset();
-  if (now > own_delay_seen_ + kRateMemory) own_delay_ = {};
+  if (is_overfilled(round)) overfilled_ = now;
+  if (now > own_delay_seen_ + kRateMemory || now < overfilled_ + kRateMemory) own_delay_ = {};
   if (dip_ && !dip_->is_judged) look_for_wavering(*dip_, round, now);
   dip_ && !dip_->is_judged ? follow_dip(*dip_, round, now) : watch(round, now);
 }
@@ -99,7 +107,7 @@ void RateController::look_for_wavering(Dip& dip, const Round& round, Instant now
     return;
   dip.slowest = std::min(dip.slowest, round.rate());
   dip.fastest = std::max(dip.fastest, round.rate());
-  if (dip.fastest < kUnevenRates * dip.slowest + kSlowestPace || dip.longest_delay > kLongestRoute) return;
+  if (dip.fastest < kUnevenRates * dip.slowest + kSlowestPace || now < overfilled_ + kRateMemory) return;
   own_delay_ = std::min(dip.longest_delay * 5 / 4, kLongestRoute);
   own_delay_seen_ = now;
 }

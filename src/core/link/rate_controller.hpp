@@ -131,6 +131,7 @@ class RateController {
   std::optional<Instant> wavered_;  // When the delay last fell faster than a queue can.
   Duration own_delay_{};            // Up to this, the delay has lately come and gone whatever was sent.
   Instant own_delay_seen_{};
+  Instant overfilled_ = Instant::min();
 
   std::uint32_t answered_ = 0;  // The odometer, at the latest that is no longer in flight.
   bool is_capped_ = false;
