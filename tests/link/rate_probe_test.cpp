@@ -57,6 +57,40 @@ TEST(RateProbe, MustPassInTheLowerEffortClassTooIfTheLinksPaceSqueezedThat) {
   }
 }
 
+TEST(RateProbe, MustDoSoWhicheverWorkerHadThatClass) {
+  for (const unsigned worker : {0, 2}) {
+    for (const double class_mbps : {1, 3}) {
+      TwoEnds pair(1, {4, 4});
+      pair.set_both({.mbps = 7, .queue = 20ms});
+      settle(pair);
+      play(pair, {{5}, {.mbps = 2, .tos = outer_tos(TrafficClass::kLowerEffort), .worker = worker}}, 3s);
+      play(pair, {}, 1s);
+      pair.set_both({});
+      pair.ends[0].fibre.class_mbps[raw(TrafficClass::kLowerEffort)] = class_mbps;
+      order(pair, kOrder);
+      play(pair, {}, 3s);
+      EXPECT_EQ(passes(pair) > 0, class_mbps == 3) << worker;
+    }
+  }
+}
+
+TEST(RateProbe, MustPassInAHeavierClassThatHadTheLinkToItself) {
+  for (const TrafficClass limited : {TrafficClass::kExpedited, TrafficClass::kAssured}) {
+    TwoEnds pair;
+    double& limit = pair.ends[0].fibre.class_mbps[raw(limited)];
+    limit = 3;
+    settle(pair);
+    play(pair, {{.mbps = 6, .tos = outer_tos(limited)}}, 1s);
+    play(pair, {}, 1s);
+    order(pair, kOrder);
+    play(pair, {}, 3s);
+    EXPECT_EQ(passes(pair), 0U);
+    limit = 0;
+    play(pair, {}, 3s);
+    EXPECT_GT(passes(pair), 0U);
+  }
+}
+
 TEST(RateProbe, LeavesASharedUplinkToTrafficThatFits) {
   for (const unsigned workers : {1, 4}) {
     for (const Duration queue : {5ms, 50ms, 500ms}) {

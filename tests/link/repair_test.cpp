@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "link/two_ends.hpp"
+#include "link/flows.hpp"
 
 namespace plantain {
 namespace {
@@ -147,6 +147,22 @@ TEST(Repair, WhatIsTooLargeForTheUnderlayIsTakenBackAndCutSmallerUntilThatEnds) 
   pair.send(1400);
   pair.run_for(10ms);
   EXPECT_EQ(pair.ends[0].count(LinkEvent::kDatagramsSent), before + 1);
+}
+
+// Large datagrams vanish between small ones, and a list of all those gaps would vanish too.
+TEST(Repair, GoesOnWhereLargeReportsAreDroppedToo) {
+  for (const double mbps : {4, 16}) {
+    TwoEnds pair;
+    pair.set_both({.delay = 80ms});
+    tell_capacity(pair.ends[0], 100);
+    settle(pair);
+    const std::vector<Flow> flows{{mbps, 1400}, {mbps / 8, 100}};
+    play(pair, flows, 1s);
+    pair.set_both({.delay = 80ms, .largest = 576});
+    const Instant owed = pair.now + 2s;
+    play(pair, flows, 4s);
+    EXPECT_EQ(lost_since(pair, owed), 0) << mbps;
+  }
 }
 
 TEST(Repair, GivesUpInTimeAndFreesItsMemory) {

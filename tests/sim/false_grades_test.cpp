@@ -34,5 +34,20 @@ TEST(SoundLink, IsStillGradedForThatWithNoStatedCapacity) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_graded), "is_graded");
 }
 
+// Until its sender has slowed down, it looks like a policer that has shrunk.
+TEST(LongLossyLink, IsStillCalledShrunk) {
+  LoadStory story{.modes = std::vector(3, Mode::kLegacy),
+                  .links = {{0, 1, 10, false, 10, 280ms}, {0, 2}, {2, 1}},
+                  .demands = {{0, {1}}},
+                  .steps = {{0s, LoadStory::Offer{0, 5}}, {4s, LoadStory::SetLoss{0, 0.3}}}};
+  bool is_called_shrunk = false;
+  for (; story.seed <= 10 && !is_called_shrunk; ++story.seed) {
+    std::ostringstream log;
+    EXPECT_LT(loss_after(story, 2s, 2s, &log), 0.05);
+    is_called_shrunk = log.view().find("shrunk") != std::string_view::npos;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_called_shrunk), "is_called_shrunk");
+}
+
 }  // namespace
 }  // namespace plantain::sim

@@ -1,4 +1,5 @@
 // Rule C6: a class that has its own paths loses nothing beside another that it may use.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/load_story.hpp"
@@ -63,6 +64,58 @@ TEST(FullClass, StaysOnAFullLinkThatHasRoomForIt) {
   story.demands = {{3, {1}, kVoice}, {0, {1}}};
   story.steps.push_back({2s, LoadStory::Offer{1, 15}});
   expect_no_loss(story);
+}
+
+// Router 0's own traffic keeps its link to 1 full. Router 2's class crosses that link, and has one other way.
+LoadStory beside_bulk(std::uint8_t dscp, double mbps, double bulk_mbps, double other_way_mbps) {
+  return {.modes = {Mode::kLegacy, Mode::kMultipath, Mode::kMultipath},
+          .links = {{0, 1, 10}, {2, 0}, {2, 1, other_way_mbps, true, 22, 20ms}},
+          .demands = {{2, {1}, dscp}, {0, {1}}, {0, {1}, dscp}},
+          .steps = {{0s, LoadStory::Offer{0, mbps}}, {0s, LoadStory::Offer{1, bulk_mbps}}},
+          .classes = {{{dscp}, PathChoice::kShortest}}};
+}
+
+TEST(FullClass, ReturnsAfterASurgeToALinkThatOthersKeepFull) {
+  for (const std::uint8_t dscp : {kVoice, kVideo}) {
+    for (const double bulk_mbps : {8.5, 14.0}) {
+      LoadStory story = beside_bulk(dscp, 2, bulk_mbps, 1);
+      story.steps.push_back({3s, LoadStory::Offer{2, 14}});
+      story.steps.push_back({3700ms, LoadStory::Offer{2, 0}});
+      expect_no_loss(story);
+    }
+  }
+}
+
+TEST(FullClass, SeldomTriesALinkThatOthersKeepFullAndThatIsTooSmallForIt) {
+  for (const double bulk_mbps : {2, 6, 14})
+    EXPECT_LE(loss_after(beside_bulk(kVoice, 12, bulk_mbps, 100), 3s, 10s), 0.001) << bulk_mbps;
+}
+
+// The other way is so long that whatever takes it counts as lost. The transfer's slow start is over.
+TEST(FullClass, StaysOnALinkThatOnlyATransferFills) {
+  for (const std::uint8_t dscp : {kVideo, kPlain}) {
+    LoadStory story = triangle({{dscp}, PathChoice::kShortest}, 0.5);
+    story.modes.resize(5, Mode::kMultipath);
+    story.links = {{0, 1, 20, true, 10, 5ms},
+                   {0, 2, 100, true, 20, 290ms},
+                   {2, 3, 100, true, 20, 290ms},
+                   {3, 4, 100, true, 20, 290ms},
+                   {4, 1, 100, true, 20, 290ms}};
+    story.transfers = {{.pair = {0, 1}, .from = 1s, .to = 12s, .dscp = dscp}};
+    EXPECT_LT(loss_after(story, 6s, 6s), 0.01) << +dscp;
+  }
+}
+
+// Its flows are not placed by their size, so one that has left makes room for its own return.
+TEST(FullClass, StillKeepsReturningIfItHasOnlyAFewLargeFlows) {
+  double worst = 0;
+  for (const std::uint32_t flows : {2, 3}) {
+    LoadStory story = triangle({{kVoice}, PathChoice::kShortest}, 12);
+    story.demands[0].flows = flows;
+    worst = std::max(worst, loss_after(story, 2s, 10s));
+  }
+  EXPECT_LT(worst, 0.2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, 0.001), "worst");
 }
 
 }  // namespace

@@ -126,7 +126,9 @@ class Player {
     store(&packet[kIpv4SourceOffset + 3],
           std::array<std::uint8_t, 5>{1, kFirstByte, 16, static_cast<std::uint8_t>(demand), 1});
     set_ip_length(packet);
-    store(&packet[kIpv4HeaderSize], static_cast<std::uint32_t>(ports_.next()));
+    const auto ports = static_cast<std::uint32_t>(ports_.next());
+    const std::uint32_t flows = story_.demands[demand].flows;
+    store(&packet[kIpv4HeaderSize], flows > 0 ? ports % flows : ports);
     store_be16(&packet[kIpv4HeaderSize + 4], kPacketSize - kIpv4HeaderSize);
     store(&packet[kBodyOffset], (network_.now() - zero_).count());
     sent_ += demand == 0 && network_.now() >= zero_ + from_ ? 1 : 0;

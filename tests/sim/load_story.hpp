@@ -26,6 +26,7 @@ struct LoadStory {
     RouterIndex source = 0;
     std::vector<RouterIndex> owners;
     std::uint8_t dscp = 0;
+    std::uint32_t flows = 0;  // If not 0, there are only so many.
   };
 
   struct Offer {

@@ -12,8 +12,10 @@ inline constexpr Duration kShortestReadingInterval = 90ms;
 struct LinkReading {
   double offered_bytes = 0;  // Since any time: sent, queued or refused.
   double refused_bytes = 0;
-  double expedited_refusals = 0;  // In packets.
+  double expedited_refusals = 0;  // In bytes.
   double assured_refusals = 0;
+  double expedited_bytes = 0;  // Offered.
+  double assured_bytes = 0;
   double rate = 0;
   double queued_bytes = 0;
   double delivered_bytes = 0;    // In this session.
@@ -38,6 +40,8 @@ inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) 
           .refused_bytes = refused,
           .expedited_refusals = static_cast<double>(figures.gauges(LinkGauge::kExpeditedRefusals)),
           .assured_refusals = static_cast<double>(figures.gauges(LinkGauge::kAssuredRefusals)),
+          .expedited_bytes = static_cast<double>(figures.gauges(LinkGauge::kExpeditedBytes)),
+          .assured_bytes = static_cast<double>(figures.gauges(LinkGauge::kAssuredBytes)),
           .rate = figures.rate(capacity_mbps),
           .queued_bytes = queued,
           .delivered_bytes = static_cast<double>(figures.gauges(LinkGauge::kDeliveredBytes)),

@@ -14,7 +14,11 @@ namespace plantain {
 struct RoomForGaps {
   std::size_t listed = kMostGapsInReport;
   std::size_t counters_mapped = kMostCountersMapped;
+
+  std::size_t bytes() const { return listed * 2 * sizeof(std::uint32_t) + counters_mapped / 8; }
 };
+// It leaves half of the smallest datagram for the other items.
+inline constexpr RoomForGaps kRoomInASmallReport{.listed = 16, .counters_mapped = 1024};
 
 class Arrivals {
  public:

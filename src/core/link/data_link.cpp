@@ -15,6 +15,9 @@ constexpr unsigned kReviewsPerTrial = 3;
 // On a link as long as this, polls go among the data, since a lost datagram is found only by a later arrival.
 constexpr Duration kLongRoundTrip = 50ms;
 constexpr unsigned kReviewsPerTrim = 10;
+constexpr std::array kClassesThatMayBeLimited{TrafficClass::kLowerEffort, TrafficClass::kAssured,
+                                              TrafficClass::kExpedited};
+constexpr int kMostUnheededReports = 3;
 // So that a probe of a fast link does not hold up the worker.
 constexpr int kMostProbesAtOnce = 256;
 // That go over the link ahead of a testimony. One lost datagram must prove nothing.
@@ -158,9 +161,9 @@ bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
     queue.refused_lately += record.header.size;
   }
   if (queue.traffic_class == TrafficClass::kExpedited)
-    figures_.gauges[LinkGauge::kExpeditedRefusals].add(is_refused);
+    figures_.gauges[LinkGauge::kExpeditedRefusals].add(is_refused ? record.header.size : 0);
   if (queue.traffic_class == TrafficClass::kAssured)
-    figures_.gauges[LinkGauge::kAssuredRefusals].add(is_refused);
+    figures_.gauges[LinkGauge::kAssuredRefusals].add(is_refused ? record.header.size : 0);
   due_ = {};
   return verdict != QueueVerdict::kDrop;
 }
@@ -182,6 +185,7 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
   budget_.note_received(datagram.size());
   figures_.gauges[LinkGauge::kReceivedBytes].add(datagram.size());
   rest_.note_busy(*session_->shared, context_.now);
+  lane.large_reports = 0;
   lane.grantor.note_read(body.size() - sizeof(DataPrefix));
   // Voice has a socket of its own.
   if (class_in(header.kind) != TrafficClass::kExpedited)
@@ -320,10 +324,10 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
                                           ? probe_.note_answer(*report.answer, now)
                                           : RateProbe::Outcome::kOpen;
     const bool is_squeezed =
-        !ordered_probe_.is_for_limited_class && probed_class_.which == TrafficClass::kLowerEffort;
+        !ordered_probe_.is_for_limited_class && probed_class_.which != TrafficClass::kDefault;
     if (probed == RateProbe::Outcome::kFailed) figures_.events[LinkEvent::kProbesFailed].add();
     if (probed == RateProbe::Outcome::kPassed && is_squeezed) {
-      squeezed_.forget();
+      monitor_.rate->squeezed[raw(probed_class_.which)].forget();
       order_probe(ordered_probe_);
     } else if (probed == RateProbe::Outcome::kPassed) {
       figures_.events[LinkEvent::kProbesPassed].add();
@@ -630,16 +634,18 @@ void DataLink::order_probe(ProbeOrder order) {
   const TrafficClass before = class_of_probes();
   // The class's pace ends some time after its traffic has left.
   if (!order.is_for_limited_class) probed_class_ = {};
-  for (const TrafficClass each :
-       {TrafficClass::kLowerEffort, TrafficClass::kAssured, TrafficClass::kExpedited}) {
+  for (const TrafficClass each : kClassesThatMayBeLimited) {
     const double pace = order.is_for_limited_class ? monitor_.rate->paces().own[raw(each)] : kUnpaced;
     if (pace != kUnpaced) probed_class_ = {each, pace};
   }
   if (order.rate > 0) order.rate += probed_class_.pace;
-  if (!order.is_for_limited_class && squeezed_.rate() > 0) {
-    probed_class_.which = TrafficClass::kLowerEffort;
-    order.rate = std::min(order.rate, squeezed_.rate());
+  for (const TrafficClass each : kClassesThatMayBeLimited) {
+    const double squeezed = monitor_.rate->squeezed[raw(each)].rate();
+    if (order.is_for_limited_class || squeezed == 0) continue;
+    probed_class_.which = each;
+    order.rate = std::min(order.rate, squeezed);
     order.known_rate = 0;
+    break;
   }
   probe_.order(order);
   if (class_of_probes() != before) probe_.start_afresh();
@@ -724,7 +730,10 @@ Instant DataLink::send_due_reports(Lane& lane) {
 // Those that the lane owes.
 void DataLink::add_answers(Lane& lane, LinkReport& report, Instant now) {
   if (std::exchange(lane.owes_grant, false)) report[0].grant = lane.grantor.grant();
-  RoomForGaps room_for_gaps;
+  // The underlay may drop large datagrams, and then the neighbour sends only polls until it gets a report.
+  const RoomForGaps room_at_first =
+      lane.large_reports >= kMostUnheededReports ? kRoomInASmallReport : RoomForGaps{};
+  RoomForGaps room_for_gaps = room_at_first;
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     InboundStream* stream = lane.streams[index].get();
     if (stream == nullptr || stream->report_due() == kNever) continue;
@@ -734,6 +743,7 @@ void DataLink::add_answers(Lane& lane, LinkReport& report, Instant now) {
     report[index].duplicates = owed.duplicates;
     report[index].dropped_here = owed.dropped_here;
   }
+  lane.large_reports += room_at_first.bytes() - room_for_gaps.bytes() > kRoomInASmallReport.bytes() ? 1 : 0;
 }
 
 // Returns its bytes on the wire.
@@ -834,10 +844,12 @@ void DataLink::review() {
     const bool is_usual = queue.traffic_class == TrafficClass::kDefault && !monitor_.is_quiet(now);
     if (queue.own_pace == kUnpaced ? is_paced : is_usual) paced += queue.stream.queued_bytes();
     queue.refused_lately *= std::exp(-((now - last_review_) / 1.0s) / (kRefusalSpan / 1.0s));
-    if (queue.traffic_class == TrafficClass::kLowerEffort) {
-      squeezed_.note(queue.stream.bundler().bytes_closed() + queue.bytes_refused,
-                     is_paced && queue.own_pace == kUnpaced && queue.stream.queue_delay(now) > kLongQueue,
-                     probe_.is_ordered(), now);
+    if (queue.traffic_class != TrafficClass::kDefault) {
+      const std::size_t index = raw(queue.traffic_class);
+      const std::uint64_t offered = queue.stream.bundler().bytes_closed() + queue.bytes_refused;
+      const bool waits = is_paced && queue.own_pace == kUnpaced && queue.stream.queue_delay(now) > kLongQueue;
+      monitor_.rate->squeezed[index].note(offered - std::exchange(offered_at_review_[index], offered), waits,
+                                          probe_.is_ordered(), now);
     }
     // Transfers in a lighter class are meant to make do with what they get.
     const bool is_owed_more = queue.traffic_class == TrafficClass::kLowerEffort
@@ -855,6 +867,8 @@ void DataLink::review() {
   gauges[LinkGauge::kQueuedBytes].set(queued);
   gauges[LinkGauge::kPacedBytes].set(paced);
   gauges[LinkGauge::kClassPacedBytes].set(paced_apart);
+  gauges[LinkGauge::kExpeditedBytes].set(offered_at_review_[raw(TrafficClass::kExpedited)]);
+  gauges[LinkGauge::kAssuredBytes].set(offered_at_review_[raw(TrafficClass::kAssured)]);
   gauges[LinkGauge::kUndeliveredBytes].set(admitted - gauges(LinkGauge::kDeliveredBytes));
   gauges[LinkGauge::kBusyHosts].set(monitor_.has_overloaded_end(now) || is_neighbor_behind() ||
                                     lateness_ > 0ns);

@@ -12,7 +12,6 @@
 #include "core/link/link_rest.hpp"
 #include "core/link/overload_watch.hpp"
 #include "core/link/rate_probe.hpp"
-#include "core/link/squeezed_class.hpp"
 #include "core/link/witness.hpp"
 #include "core/wire/replay_window.hpp"
 
@@ -104,6 +103,7 @@ class DataLink {
     Turn turn;
     Grantor grantor;
     bool owes_grant = false;
+    int large_reports = 0;  // Sent since the last data came.
   };
 
   Lane& lane_of(unsigned number);
@@ -175,7 +175,7 @@ class DataLink {
   std::vector<std::unique_ptr<Lane>> lanes_;  // This worker's own comes first.
 
   ProbeOrder ordered_probe_;
-  SqueezedClass squeezed_;
+  std::array<std::uint64_t, kTrafficClasses> offered_at_review_{};
   RateProbe probe_;
   struct {
     TrafficClass which = TrafficClass::kDefault;

@@ -50,8 +50,10 @@ enum class LinkGauge : std::uint8_t {
   kPacedBytes,       // Of those, what waits for a pace that the whole link has found. A busy host ends such a
                      // pace.
   kClassPacedBytes,  // And what waits for the own pace of a class other than the default.
-  kExpeditedRefusals,  // Packets that the queues of those two classes have dropped or marked.
+  kExpeditedRefusals,  // Bytes that the queues of those two classes have dropped or marked.
   kAssuredRefusals,
+  kExpeditedBytes,  // That they were offered.
+  kAssuredBytes,
   kBufferBytes,
   kSentBytesPerSecond,
   kDeliveredBytes,    // In this session.

@@ -10,6 +10,7 @@
 
 #include "core/link/rate_controller.hpp"
 #include "core/link/shared_part.hpp"
+#include "core/link/squeezed_class.hpp"
 
 namespace plantain {
 
@@ -66,6 +67,8 @@ class LinkRates {
   // The share that it still lost when the sender slowed down.
   double own_loss() const;
   Duration jitter() const { return link_.jitter(); }
+
+  std::array<SqueezedClass, kTrafficClasses> squeezed;
 
  private:
   struct Class {

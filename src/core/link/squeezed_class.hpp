@@ -1,5 +1,5 @@
-// A limit on the lower-effort class can pass for one on the link, since the link's pace squeezes that class
-// first and so ends the loss. This keeps what the class was offered then, for a probe to try (rule B6).
+// A limit on one class can pass for one on the link, if the link's pace squeezes that class and so ends the
+// loss. This keeps what the class was offered then, for a probe to try (rule B6).
 #pragma once
 
 #include <algorithm>
@@ -14,11 +14,11 @@ namespace plantain {
 
 class SqueezedClass {
  public:
-  // At each review. `offered_bytes` counts from any time.
+  // At each review of each worker, with what that worker was offered since its last.
   void note(std::uint64_t offered_bytes, bool is_squeezed, bool is_probed, Instant now) {
-    const double seconds = (now - std::exchange(noted_, now)) / 1.0s;
-    const auto bytes = static_cast<double>(offered_bytes - std::exchange(offered_bytes_, offered_bytes));
-    if (seconds > 0) lately_ = std::lerp(bytes / seconds, lately_, std::exp(-seconds / (kSpan / 1.0s)));
+    const double reviewed_rate = static_cast<double>(offered_bytes) / (kReviewInterval / 1.0s);
+    const Duration passed = std::max(now - std::exchange(noted_, std::max(now, noted_)), 0ns);
+    lately_ = lately_ * kept_after(passed) + reviewed_rate * (1 - kept_after(kReviewInterval));
     // A probe of a trickle would take many seconds.
     if (is_squeezed && lately_ > kSlowestLink / 4) rate_ = std::max(rate_, lately_);
     if (is_squeezed || is_probed) wanted_until_ = now + kMemory;
@@ -33,7 +33,8 @@ class SqueezedClass {
   static constexpr Duration kSpan = 300ms;
   static constexpr Duration kMemory = 5s;
 
-  std::uint64_t offered_bytes_ = 0;
+  static double kept_after(Duration time) { return std::exp(-(time / 1.0s) / (kSpan / 1.0s)); }
+
   Instant noted_{};
   Instant wanted_until_{};
   double lately_ = 0;

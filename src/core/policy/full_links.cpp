@@ -7,12 +7,6 @@
 #include "core/wire/traffic_class.hpp"
 
 namespace plantain {
-namespace {
-
-// A full link is taken to refuse these without saying so.
-constexpr unsigned kLightClasses = 1U << raw(TrafficClass::kDefault) | 1U << raw(TrafficClass::kLowerEffort);
-
-}  // namespace
 
 bool FullLinks::hear(RouterId origin, const LoadReport& report) {
   std::vector<Link> full;
@@ -30,7 +24,7 @@ ClassRoom FullLinks::room_for(const ClassSettings& settings) const {
   ClassRoom room;
   for (const auto& [router, links] : links_) {
     for (const Link& link : links) {
-      if (((link.refused_classes | kLightClasses) & queues) != 0)
+      if ((link.refused_classes & queues) != 0)
         room[{router, link.port}] = static_cast<float>(std::exp(kPriceWhenFull - link.price));
     }
   }

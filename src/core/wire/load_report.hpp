@@ -23,7 +23,7 @@ struct LinkPrice {
   // Only for a long link.
   std::uint16_t round_trip_ms = 0;
   std::uint8_t traffic_bits = 0;  // It has carried about 2 to this power of bytes a second.
-  // A bit for each TrafficClass, heavier than the default, that a full link has refused since it filled.
+  // A bit for each TrafficClass that a full link has no room for.
   std::uint8_t refused_classes = 0;
 
   // One unit asks sources to keep 1/e of the flows that they can move on the link.
