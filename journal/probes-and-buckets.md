@@ -52,3 +52,8 @@ The patches are in `experiments/links-and-prices/`.
 - **A bucket of a second.** Holding a link only to what its neighbour has seen it carry for 1.2 s kept the sound link in 3 of 3 real networks. But one that shrank after 0.9 s of traffic was then never left, and lost 68% for good, against none. Until then the two deliver the same, so no rule can tell them apart.
 - **A train's cost to a link on the same uplink.** Keeping the losses of a train's time from the other links' rate controllers, in four ways, changed little: at 95% load, 1,453 to 1,567 packets were lost in 120 runs, against 1,692. On real routers whose host was overloaded it did not help either.
 - **A shrunken link that a pair needs.** In 3 of 200 runs it slows down, probably for its probe, and is costed out. Asking for an overrun of 12 readings left 1, and would delay every second shrinking (`Room.StillCostsOutAShrunkenLinkThatAPairNeeds…`).
+
+## The tests of a shared uplink told half the truth
+
+The plain test denied any loss at 93%, and passed by its seed: 10 of 20 seeds lose, 20 packets in all. The expected failure ran at 97%, where the uplink loses 4,815 packets in 120 runs with no probe at all, and 7,192 with them.
+Now the expected failure runs at 93% and checks that the same seed loses nothing without probes. The plain test bounds the loss of five seeds. On real routers at 91%, about one network in six still loses some 200 packets at once, which was not traced.
