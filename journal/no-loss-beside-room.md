@@ -31,6 +31,7 @@ Keeping a returned link while both ways have a price mended two seeds of 2,000 a
 
 **A fourth tracing** took the 23 failures of seeds 31001 to 34000. It found [overloads that the traffic would miss](bug-link-kept-for-an-overload-it-would-miss.md) and [slight losses beside other faults](bug-slight-loss-beside-other-faults.md). Seeds 5601, 7288, 10846, 20381, 20812 and 20923 of the table then passed.
 Of 1,500 fresh seeds from 40001 on, 11 failed before and 7 afterwards. 40700 had passed: its 3% are graded after 12 s, and its traffic then tries a way of unknown rate.
+Of 1,500 more from 50001 on, 7 failed before and 6 afterwards, of which 51038 and 51368 had passed. Both flap alike on either build, at other times.
 
 | Also left | Seeds |
 | --- | --- |
