@@ -11,3 +11,4 @@
   That takes two more entries for a packet of 1,500 bytes. A smaller piece is still known by its number alone, and a fresh one with the same eight bytes, such as zeros, is still refused: `StillRefuseAFreshMiddleFragmentThatSharesItsNumberAndSomeBytes`.
 - **Test.** `FreshFragmentsEnterOnceThoughAnotherSenderBehindTheirNatHasUsedTheirNumber`.
 - **Cost.** One more entry for each fragmented IPv4 datagram that enters at a border; not measured.
+- **Not undone.** The refusal that is left is part of the old one, which needed only the number. Where both pieces are all zeros, the fresh one is the same bytes as a return.

@@ -11,4 +11,12 @@
   - Dropping only what is 0.9 s old would keep an overloaded queue at just that wait, which leaves nothing of the egress's second for the way there.
 - **Tests.** `tests/e2e/test_standing_device.py`, which fails without the fix, and `device_backlog_test.cpp`.
 - **Cost.** One atomic addition in the kernel for each frame.
-- **Left.** Without `CAP_BPF`, or before Linux 5.5, nothing is counted: `StillDiscardsAShortQueueInAVeryLongDeviceThatIsNotCounted`. The systemd unit grants the capability.
+
+## Without `CAP_BPF`
+
+Nothing counts the frames then. So once the queue's wait may be 0.45 s, the worker reads ahead as many frames as it handles in a tenth of a second. If that empties the device, it knows that all later frames are fresh.
+
+- **A wrong guess.** 512 frames seemed plenty for a queue of about 350. But TCP refills the device while it is read: most searches failed, and packets were still dropped. They took up to 1,600 frames, and the limit is 2,048.
+- **On real routers,** with 128 TCP streams and a `txqueuelen` of 32,000, none of four runs dropped a packet as stale. Three of four did before, 9,000 to 24,000 each.
+- **Tests.** `AShortQueueIsKeptInAVeryLongDeviceThatIsNotCounted`, an expected failure before, and `FindingAShortQueuesEndAdmitsNothingOldAfterAStall`. A test on real routers was tried and dropped: it topped the queue up by what was read, so no search could end.
+- **Cost.** The peak of memory was 77 to 127 MB, where it was 32 to 46. TCP carried 5.5, 7.0, 6.6 and 3.0 Gbit/s, against 6.9, 6.7, 7.0 and 1.7, on shared cores.

@@ -23,4 +23,4 @@ A packet whose whole way back took over a second looked new, though its customer
 - **Not chosen.** Adding all waits to the record's `waited` would be exact. But routers drop a packet once that reaches a second, so two stalls would lose what they now deliver.
 - **Tests.** `test_a_packet_that_a_customer_kept_for_half_a_second_is_known_after_a_stall`, an expected failure before, and `OnlyAPacketThatHasWaitedIsKnownForTwoSeconds`.
 - **Cost.** The memory of deliveries is twice as large.
-- **Left.** Waits of over a second in all, the fibre's own delay, and waits in routers of 0.9.0 are not allowed for: `Edge.StillDeliversAPacketAgainWhoseWayBackTakesOverTwoSeconds`.
+- **Replaced.** The flag gave way to [the waits themselves](bug-waits-on-the-way-back.md).

@@ -8,4 +8,6 @@
   - Dealing by addresses only for pairs that have lately sent fragments would reorder their other flows at each switch.
 - **Test.** `test_a_flow_stays_in_order_though_only_some_of_it_is_fragmented`, an expected failure before.
 - **Cost.** One worker reads all the UDP between two hosts, such as a whole VXLAN tunnel. Its flows still spread over paths.
+- **A fault of the fix,** found by an independent model-run test: that worker's queue overflowed in stalls of 100 ms at 40,000 packets a second, and lost 3.8%. The stock queue is now as long as all workers' were together, up to eight, and two runs lost none:
+  `test_one_pair_of_hosts_has_as_much_room_as_all_workers_would_give_it`. An overloaded ingress's delay grows with it; that was not measured.
 - **Left.** Paths are still chosen by ports, so a flow's fragments can take another path than its whole packets, as with any router that hashes ports.

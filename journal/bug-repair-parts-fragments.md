@@ -18,3 +18,19 @@ What a fragment has waited already now counts double against its 700 ms, which a
 The test is `APieceThatHasWaitedOnAnEarlierLinkWaitsLessAndPassesNoOther`. What is still lost had its repair overtaken: `StillLetsPiecesPassARepairOnASecondLongLink`.
 
 The case of the burst was rerun with a default socket, and lost none of 3,600 (one run).
+
+## That was too steep
+
+An independent model-run test found two links of 150 ms losing 0.6 to 1.5% again, though waiting would have been in time. A fragment may now wait longer where its link's round trip leaves room for that: `PiecesWaitForARepairOnEveryLinkIfTheyStillArriveWithinASecond`.
+
+Of about 3,000 datagrams over links that lose 0.4 to 0.5%, lost and over a second late:
+
+| Links | Before | Now |
+| --- | --- | --- |
+| 2 of 150 ms | 45 and 0; 22 and 0 | none, twice |
+| 3 of 100 ms | 19 and 0; 21 and 0 | none, twice |
+| 3 of 120 ms | 37 and 0 | 4 and 186; 7 and 78 |
+| 4 of 90 ms | 60 and 0 | 0 and 63; 0 and 110 |
+| 2 of 200 ms | 26 and 124; 25 and 32 | 41 and 0; 37 and 0 |
+
+**Cost.** At 360 ms more datagrams miss the second than were lost before, nearly all by under 10 ms. Aiming at 980 ms, not 960, made 146 late over two links of 200 ms.

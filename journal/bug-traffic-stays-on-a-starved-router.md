@@ -22,4 +22,13 @@ That version kept a neighbour that cost under a fifth of the traffic, as B6 keep
 
 An independent model-run reading found that a link left under a flood larger than its own rate was probed for that flood for ever. The flood is now forgotten after 10 s.
 
-**Left.** Shedding raises no price, so flows on explicit paths stay if they lose under a tenth. Leaving can take 3 s, since a grant first waits out a hiccup. A starved neighbour is kept if its sender is late too.
+## It came back after ten seconds
+
+The test on real routers asked for only 3 clean seconds. Asking for 20 showed that forgetting the flood was a bug: a link that had carried nothing else was then expected to carry nothing, and returned with no probe. Both of two runs shed about 250,000 packets again, after 11 to 13 s.
+
+The link is now still expected to carry twice what the starved router took, or the flood if that is less. Of four runs, one returned once in 22 s. `StarvedRouter.IsLeftWithinTwoSecondsOfTheFirstLossAndForAsLongAsItStarves` holds the 20 s on a real link in virtual time, and fails without the fix.
+
+**Cost.** A link of no stated rate that is slower than both the flood and twice what was delivered stays out until it is needed, or for 10 minutes.
+
+**Left.** Shedding raises no price, so flows on explicit paths stay if they lose under a tenth. A starved neighbour is kept if its sender is late too.
+One that is short by under a third passes its probes, and gets its traffic back every few seconds. Probing for more than the traffic would keep a mended link out that is only a little faster than that. See `StarvedRouter.Still...`.

@@ -25,6 +25,8 @@ for the 9 s that the run went on; Linux keeps pieces for 30 or 60 s. With the ga
 Making Linux discard a broken datagram with a malformed piece was given up on paper, since that sends customers packets that nobody sent.
 Losses inside the network could be told apart, if the ingress marked the datagrams that it saw whole. That has not been built.
 
+**The gate stays out,** since its splices were worse. `test_orphaned_fragments_cost_a_host_the_same_datagrams_as_through_linux_routers` sends 6,000 orphans both ways: either host joins datagrams after 1,500, and none from 2,000 on.
+
 **The wrong guess** of the first design was that later traffic always pushes an orphan out. Whole datagrams gave their room back, so it did not.
 
 ## Sweeping the host
