@@ -12,3 +12,5 @@
 - **Cost.** A packet that two stalls kept for a second is lost, where it came late. Twelve routers on one core, offered 400,000 packets a second, delivered 30,000 to 63,000 against 42,000 to 78,000, in eight alternating steps each.
   That count includes late packets, of which 600,000 in 18 s are now dropped. Those in time were not counted apart.
 - **Left.** Fibre, waits of over a second in links' queues, and waits in routers of 0.9.0 are not allowed for: `WayBack.StillBringsACopyIfItIsLongInFibre`. A repeat that is flagged is still refused for 2 s.
+- **A cost found by reading,** in an independent model-run review: the wait in a TUN device is only a bound. After a stall of the ingress, its freshest packets carry the whole stall, so a repair on a long link can then drop them, and fragments wait less.
+- **Tried for a return after a restart.** With `experiments/edge-cures/refuse-after-restart.patch` an egress delivers nothing in its first second, and the expected failure passes. But each of three orderly restarts then lost all of 1.1 s, about 970 packets, though the prefix had another owner.
