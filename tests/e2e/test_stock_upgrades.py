@@ -359,8 +359,8 @@ def test_a_late_sentinel_removes_nothing_of_a_successor_that_has_made_its_own_de
     try:
         network.start_plantaind(FIRST)
         wait_for(has_bypass, "the successor's routes")
-        network.plantainds[FIRST].send_signal(signal.SIGSTOP)  # Or it would put them back.
         os.kill(successors := sentinel_of(network.plantainds[FIRST]), signal.SIGSTOP)
+        network.plantainds[FIRST].send_signal(signal.SIGSTOP)  # Or it would put them back.
     finally:
         os.kill(sentinel, signal.SIGCONT)
         status = os.waitpid(sentinel, 0)[1]
