@@ -13,8 +13,8 @@ An IPv6 prefix is left only to a host that has a route for it, since the stock r
 
 **Later still** OSPFv3's database was read too, for its prefixes alone; the links are taken from OSPFv2. Comparing the host's first hops for the prefix and for its box would have needed no daemon, but misses a move along the same way, which is the case of `test_an_ipv6_prefix_that_has_moved_beside_ospf_is_not_carried_to_its_old_box`. That test now runs `ospf6d`, and failed before.
 
-**Among over 5,000 external routes** the router read none, since ospfd does nothing else while it prints them. It now asks for the LSAs of the other boxes' prefixes one by one, for up to 500 prefixes.
-`test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_box[5001]` failed before. Further prefixes are still not checked, which has an expected failure.
+**Among over 5,000 external routes** the router read none, since ospfd does nothing else while it prints them. Asking for the LSAs of the other boxes' prefixes one by one mended that on real routers, and was undone (`experiments/ospf-by-prefix`).
+An independent model-run reading found that FRR 8.4 leaks an object for each such question in JSON (`show_lsa_detail`), and the router asked up to 1,000 every 5 s. An ospfd that runs out of memory is worse than a detour. The answers in plain text do not leak, and are the next thing to try.
 
 Another independent model-run test of hosts found two more ways, both as old as 0.9.0. With strict reverse path checks at a stock router, the first lost every packet.
 

@@ -247,15 +247,11 @@ def test_a_firewalls_reload_leaves_a_frozen_boxs_traffic_with_the_igp(start):
     wait_for(lambda: way_of_customers(network) == "pl0", "the capture")
 
 
-@pytest.mark.parametrize("others", [0, 5001])
-def test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_box(start, others):
+def test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_box(start):
     network = start([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
     prefix = f"{stock.customer_address(stock.CARRIED, SECOND, 0)}/28"
     network.run_in(3, f"ip route add {prefix} dev cust1 metric 100")
-    network.run_in(3, "ip -batch -", "".join(f"route add 30.{n >> 8}.{n & 255}.0/24 dev cust1\n"
-                                             for n in range(others)))
     network.frrs[3].configure("router ospf", "redistribute kernel")
-    wait_for(lambda: network.run_in(FIRST, "ip route show root 30.0.0.0/8").count("\n") == others, "them")
     network.run_in(SECOND, "ip link set cust1 down")
     wait_for(lambda: "dev e0" in network.run_in(FIRST, f"ip route show {prefix}"), "the IGP to move it")
     wait_for(lambda: way_of_customers(network) == "e0", "the IGP's route", 2)

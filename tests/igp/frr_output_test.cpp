@@ -68,33 +68,22 @@ TEST(FrrOspf, GivesARouterTheRoutesOfOtherAreasThatItLeadsToInOrderOfPreference)
   EXPECT_TRUE(std::ranges::is_sorted(found, {}, &FurtherPrefix::cost));
 }
 
-// Among too many external routes to list, the IGP has one for 3.0.0.0/8 with that id.
-std::size_t externals_read(const std::string& id, std::vector<IpPrefix> wanted) {
-  wanted.push_back(IpPrefix::parse("3.0.0.0/8").value());
-  const auto ask = [&](std::string_view command) -> std::string {
-    EXPECT_NE(command, "show ip ospf database external json");
-    if (command == "show ip ospf json") return R"({"areas":{"0.0.0.0":{}},"lsaExternalCounter":5001})";
-    if (command != "show ip ospf database external " + id + " json") return std::string(kOspfDatabase);
-    return R"({"asExternalLinkStates":[{"networkMask":8,"linkStateId":")" + id +
-           R"(","advertisingRouter":"10.0.0.2","lsaAge":1,"metricType":"E2","metric":1}]})";
+// A known issue: the daemon does nothing else while it prints them.
+TEST(FrrOspf, StillReadsNoExternalRoutesWhereThereAreOverFiveThousand) {
+  const auto count_read_among = [](int externals) {
+    const std::map<std::string_view, std::string> answers{
+        {"show ip ospf json",
+         R"({"areas":{"0.0.0.0":{}},"lsaExternalCounter":)" + std::to_string(externals) + "}"},
+        {"show ip ospf database external json",
+         R"({"asExternalLinkStates":[{"networkMask":8,"linkStateId":"3.0.0.0","advertisingRouter":"10.0.0.2",)"
+         R"("lsaAge":1,"metricType":"E2","metric":1}]})"}};
+    const std::vector<IgpArea> areas = kFrrOspf.database([&](std::string_view command) {
+      return answers.contains(command) ? answers.at(command) : std::string(kOspfDatabase);
+    });
+    return areas.at(0).routers.at(1).further_prefixes.size() - 1;  // Its LAN.
   };
-  return kFrrOspf.database(ask, [&] { return wanted; }).at(0).routers.at(1).further_prefixes.size() -
-         1;  // Its LAN.
-}
-
-TEST(FrrOspf, AsksForTheBoxesPrefixesAmongTooManyExternalRoutesToList) {
-  EXPECT_EQ(externals_read("3.0.0.0", {IpPrefix::parse("3.0.0.0/32").value()}), 1U);
-  EXPECT_EQ(externals_read("3.255.255.255", {IpPrefix::parse("fd00::/64").value()}), 1U);
-}
-
-// A known issue: the daemon does nothing else while it answers.
-TEST(FrrOspf, StillAsksForOnlyFiveHundredPrefixesAmongOverFiveThousandExternalRoutes) {
-  std::vector<IpPrefix> others;
-  for (unsigned n = 0; n < 499; ++n)
-    others.push_back({{IpFamily::kV4, {2, std::uint8_t(n >> 8), std::uint8_t(n)}}, 24});
-  EXPECT_EQ(externals_read("3.0.0.0", others), 1U);
-  others.push_back(IpPrefix::parse("2.9.0.0/24").value());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(externals_read("3.0.0.0", others), 1U), "Which is: 0");
+  EXPECT_EQ(count_read_among(5000), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_read_among(5001), 1U), "Which is: 0");
 }
 
 TEST(FrrOspf, ReadsTheLivingPrefixesOfOspf3InOrderOfPreference) {

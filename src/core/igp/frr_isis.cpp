@@ -252,7 +252,7 @@ std::string version(const AskFrr& ask) {
   return text;
 }
 
-std::vector<IgpArea> database(const AskFrr& ask, const ListPrefixes& /*wanted*/) {
+std::vector<IgpArea> database(const AskFrr& ask) {
   std::vector<std::pair<std::string, std::vector<Lsp>>> levels;
   LspReader reader;
   for_each_line(ask("show isis database detail"), [&](const Words& words, bool is_indented) {

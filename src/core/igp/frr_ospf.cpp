@@ -1,6 +1,5 @@
 #include <bit>
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "common/input/input_error.hpp"
 #include "common/input/json.hpp"
@@ -22,8 +21,6 @@ constexpr std::uint64_t kExternalType1 = std::uint64_t{1} << 32;
 constexpr std::uint64_t kExternalType2 = std::uint64_t{2} << 32;
 // Of one kind. The daemon does nothing else while it prints them.
 constexpr std::uint64_t kMostFurtherLsas = 5000;
-// Beyond that, these are asked for one by one.
-constexpr std::size_t kMostIdsAsked = 1000;
 
 std::uint32_t number_in(const json& object, const char* key) {
   const json& value = object.at(key);
@@ -116,17 +113,6 @@ void for_each_area(const std::string& answer, const char* where, const Read& rea
   throw InputError(printable(error.what()));
 }
 
-// An LSA's id is its prefix's first or last address (RFC 2328, appendix E).
-std::set<std::uint32_t> ids_for(const std::vector<IpPrefix>& prefixes) {
-  std::set<std::uint32_t> ids;
-  for (const IpPrefix& prefix : prefixes) {
-    if (prefix.address.family != IpFamily::kV4 || ids.size() >= kMostIdsAsked) continue;
-    const std::uint32_t first = ipv4_number(prefix.address);
-    ids.insert({first, first | static_cast<std::uint32_t>(std::uint64_t{UINT32_MAX} >> prefix.length)});
-  }
-  return ids;
-}
-
 // Gives the routers of each area the prefixes outside it that they lead to.
 class FurtherRoutes {
  public:
@@ -136,7 +122,7 @@ class FurtherRoutes {
     }
   }
 
-  void read(const AskFrr& ask, const ListPrefixes& wanted) {
+  void read(const AskFrr& ask) {
     std::map<std::string, std::uint64_t> counts;
     for_each_area(ask("show ip ospf json"), "/areas",
                   [&](const std::string& /*name*/, const json& area, const json& all) {
@@ -145,28 +131,24 @@ class FurtherRoutes {
                     counts["summary"] += area.value("lsaSummaryNumber", 0U);
                     counts["asbr-summary"] += area.value("lsaAsbrNumber", 0U);
                   });
-    const auto for_each_listed = [&](const std::string& kind, const char* where, const auto& take) {
-      const std::string command = "show ip ospf database " + kind + " ";
-      if (counts[kind] > kMostFurtherLsas && wanted) {
-        for (const std::uint32_t id : ids_for(wanted()))
-          for_each_area(ask(command + to_string(ipv4_address(id)) + " json"), where, take);
-      } else if (counts[kind] > 0 && counts[kind] <= kMostFurtherLsas) {
-        for_each_area(ask(command + "json"), where, take);
-      }
+    const auto listing = [&](const std::string& kind) {
+      return counts[kind] > 0 && counts[kind] <= kMostFurtherLsas
+                 ? ask("show ip ospf database " + kind + " json")
+                 : "";
     };
     for (const auto& [kind, where, take] :
          {std::tuple{"asbr-summary", "/asbrSummaryLinkStates/areas", &FurtherRoutes::take_boundary_router},
           std::tuple{"summary", "/summaryLinkStates/areas", &FurtherRoutes::take_summary},
           std::tuple{"nssa-external", "/nssaExternalLinkStates/areas", &FurtherRoutes::take_external}}) {
-      for_each_listed(kind, where,
-                      [this, taker = take](const std::string& name, const json& lsas, const json& /*all*/) {
-                        for (const json& lsa : lsas) (this->*taker)(name_of_area(name), lsa);
-                      });
-    }
-    for_each_listed("external", "/asExternalLinkStates",
-                    [this](const std::string& /*index*/, const json& lsa, const json& /*all*/) {
-                      for (const auto& [area, routers] : routers_) take_external(area, lsa);
+      for_each_area(listing(kind), where,
+                    [this, taker = take](const std::string& name, const json& lsas, const json& /*all*/) {
+                      for (const json& lsa : lsas) (this->*taker)(name_of_area(name), lsa);
                     });
+    }
+    for_each_area(listing("external"), "/asExternalLinkStates",
+                  [this](const std::string& /*index*/, const json& lsa, const json& /*all*/) {
+                    for (const auto& [area, routers] : routers_) take_external(area, lsa);
+                  });
   }
 
  private:
@@ -227,7 +209,7 @@ std::string version(const AskFrr& ask) {
   return text;
 }
 
-std::vector<IgpArea> database(const AskFrr& ask, const ListPrefixes& wanted) {
+std::vector<IgpArea> database(const AskFrr& ask) {
   std::map<std::string, json> lans;
   for_each_area(ask("show ip ospf database network json"), "/networkLinkStates/areas",
                 [&](const std::string& name, const json& lsas, const json& /*all*/) { lans[name] = lsas; });
@@ -239,7 +221,7 @@ std::vector<IgpArea> database(const AskFrr& ask, const ListPrefixes& wanted) {
                                  to_string(address_in(all, "routerId")));
                   give_lans_prefixes(lans[name], areas.back().routers);
                 });
-  FurtherRoutes(areas).read(ask, wanted);
+  FurtherRoutes(areas).read(ask);
   return areas;
 }
 

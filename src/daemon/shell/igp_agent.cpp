@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/input/input_error.hpp"
-#include "core/forward/prefix_table.hpp"
 #include "core/igp/igp_detours.hpp"
 #include "core/igp/own_tunnels.hpp"
 
@@ -128,15 +127,6 @@ std::set<RouterId> IgpAgent::absent_from(const IgpMap& map) const {
   return absent;
 }
 
-std::vector<IpPrefix> IgpAgent::boxes_prefixes() const {
-  std::vector<IpPrefix> prefixes;
-  if (!prefixes_) return prefixes;
-  for (const OwnedPrefix& claim : prefixes_->since(PrefixTable({}, self_)).added) {
-    if (claim.owner != self_) prefixes.push_back(claim.prefix);
-  }
-  return prefixes;
-}
-
 IgpAgent::Choice IgpAgent::choose_on(const std::shared_ptr<const IgpMap>& map) {
   Choice choice{map, absent_from(*map), map->unusable()};
   for (const std::string& area : reader_.other_areas())
@@ -150,8 +140,7 @@ IgpAgent::Choice IgpAgent::choose_on(const std::shared_ptr<const IgpMap>& map) {
 
 void IgpAgent::follow_igp(Instant now) try {
   poll_at_ = now + kPollInterval;
-  if (const auto news = new_prefixes_.take()) prefixes_ = std::move(*news);
-  const std::shared_ptr<const IgpMap> map = reader_.read(now, [this] { return boxes_prefixes(); });
+  const std::shared_ptr<const IgpMap> map = reader_.read(now);
   const bool is_outdated = map != choice_.map || absent_from(*map) != choice_.absent;
   if (!is_outdated && state_.map && now < keep_host_at_) return;
   keep_host_at_ = now + kHostInterval;

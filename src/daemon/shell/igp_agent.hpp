@@ -22,7 +22,6 @@ class IgpAgent {
   IgpAgent(const RouterConfig& config, Listener listener);
   void reconfigure(const RouterConfig& config);
   void note_routes(std::shared_ptr<const RouteTable> routes);
-  void note_prefixes(std::shared_ptr<const PrefixTable> prefixes) { new_prefixes_.put(std::move(prefixes)); }
 
   // For the control thread, at each turn. Traffic is captured only while this is called, with the workers on
   // time.
@@ -45,7 +44,6 @@ class IgpAgent {
   StepThread::Rest step();
   Choice choose_on(const std::shared_ptr<const IgpMap>& map);
   std::set<RouterId> absent_from(const IgpMap& map) const;
-  std::vector<IpPrefix> boxes_prefixes() const;
   void take_order(Instant now);
   void take_routes(Instant now);
   void follow_igp(Instant now);
@@ -58,12 +56,10 @@ class IgpAgent {
   IgpHost host_;
   LatestBox<Order> new_order_;
   LatestBox<std::shared_ptr<const RouteTable>> new_routes_;
-  LatestBox<std::shared_ptr<const PrefixTable>> new_prefixes_;
   Instant renew_at_{};  // The control thread's.
 
   std::vector<SharedKey> keys_;
   std::shared_ptr<const RouteTable> routes_;
-  std::shared_ptr<const PrefixTable> prefixes_;
   std::set<IpPrefix> once_advertised_;  // In the IGP, by a box.
   IgpState state_;
   IgpState published_;

@@ -10,7 +10,7 @@ namespace {
 
 // OSPF's version is a sum of checksums, which two changes can leave as it was.
 constexpr Duration kLongestTrust = 60s;
-// The withdrawal of an external route leaves it so for a minute, and a box's new prefix for good.
+// The withdrawal of an external route leaves it so for a minute.
 constexpr Duration kLongestTrustInFurtherPrefixes = 5s;
 // OSPFv3's database has no version. The factor spares a daemon that is slow to print it, or hangs.
 constexpr Duration kOspf3Interval = 750ms;
@@ -23,7 +23,7 @@ const FrrDialect& dialect_of(const IgpConfig& config) {
 
 }  // namespace
 
-std::shared_ptr<const IgpMap> IgpReader::read(Instant now, const ListPrefixes& boxes_prefixes) try {
+std::shared_ptr<const IgpMap> IgpReader::read(Instant now) try {
   const FrrDialect& dialect = dialect_of(config_);
   std::optional<FrrTerminal> terminal = std::exchange(terminal_, std::nullopt);  // A failure closes it.
   if (!terminal) {
@@ -33,15 +33,11 @@ std::shared_ptr<const IgpMap> IgpReader::read(Instant now, const ListPrefixes& b
   if (config_.protocol == IgpProtocol::kOspf && now >= read_ospf3_at_) read_ospf3(now);
   std::string version = dialect.version(std::bind_front(&FrrTerminal::ask, &*terminal));
   if (version != version_ || now >= read_anyway_at_) {
-    bool is_partial = false;
-    read_database(*terminal, [&] {
-      is_partial = true;
-      return boxes_prefixes();
-    });
+    read_database(*terminal);
     version_ = std::move(version);
-    const bool may_miss_change =
-        is_partial || (config_.protocol == IgpProtocol::kOspf && map_ && map_->has_further_prefixes());
-    read_anyway_at_ = now + (may_miss_change ? kLongestTrustInFurtherPrefixes : kLongestTrust);
+    const bool may_miss_withdrawal =
+        config_.protocol == IgpProtocol::kOspf && map_ && map_->has_further_prefixes();
+    read_anyway_at_ = now + (may_miss_withdrawal ? kLongestTrustInFurtherPrefixes : kLongestTrust);
   }
   terminal_ = std::move(terminal);
   if (map_) return map_;
@@ -70,9 +66,9 @@ void IgpReader::read_ospf3(Instant now) {
       ended + std::clamp(kOspf3RestFactor * (ended - began), kOspf3Interval, kLongestOspf3Interval);
 }
 
-void IgpReader::read_database(FrrTerminal& terminal, const ListPrefixes& wanted) {
+void IgpReader::read_database(FrrTerminal& terminal) {
   const std::vector<IgpArea> areas =
-      dialect_of(config_).database(std::bind_front(&FrrTerminal::ask, &terminal), wanted);
+      dialect_of(config_).database(std::bind_front(&FrrTerminal::ask, &terminal));
   const IgpArea* const chosen = choose_area(areas, self_, config_.markers);
   other_areas_.clear();
   if (chosen == nullptr) return map_.reset();

@@ -14,7 +14,7 @@ class IgpReader {
   IgpReader(RouterId self, IgpConfig config) : self_(self), config_(std::move(config)) {}
 
   // The same pointer until the area changes. Throws std::runtime_error, with why there is no map.
-  std::shared_ptr<const IgpMap> read(Instant now, const ListPrefixes& boxes_prefixes);
+  std::shared_ptr<const IgpMap> read(Instant now);
   // Of a level whose routes beat that one's, or null. It changes only together with that one.
   const IgpMap* preferred_level() const { return preferred_.get(); }
   // The names of the areas that are in the database and not in the map.
@@ -22,7 +22,7 @@ class IgpReader {
 
  private:
   void read_ospf3(Instant now);
-  void read_database(FrrTerminal& terminal, const ListPrefixes& wanted);
+  void read_database(FrrTerminal& terminal);
 
   RouterId self_;
   IgpConfig config_;

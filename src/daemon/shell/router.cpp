@@ -438,7 +438,6 @@ void Router::publish(std::shared_ptr<const ForwardingTable> table) {
   data_.publish(customers_.with_policy(*table));
   customers_.tell_host(*table, igp_ && stop_);
   if (igp_agent_ && new_routes) igp_agent_->note_routes(table->routes);
-  if (igp_agent_) igp_agent_->note_prefixes(table->prefixes);
   recorder_.note_table(*table);
   if (new_routes) convergence_.published_routes(now_, std::chrono::steady_clock::now());
 }
