@@ -12,3 +12,5 @@
 At first a route by source got no throw, and so lost its packets (`test_a_hosts_ipv6_route_by_source_keeps_its_captured_packets_beside_a_default_route`).
 
 **Left,** with expected failures. Beside `follow_table` the same table would send all IPv6 through the router, also between a border's own circuits, so it was not used there. And a longer route can still be taken for the default one whose object it shares.
+
+An independent model-run reading of the fix found that the throws went first when the default route did, so the device took their packets meanwhile. They now go last (`test_the_way_round_an_ipv6_default_route_goes_before_its_throws`).

@@ -10,3 +10,5 @@ One shared ladder behind a `goto` was given up on paper: it would have kept [the
 **Test.** `test_a_boxs_rules_do_not_grow_with_the_lengths_of_prefixes_nor_yield_to_a_cached_route`.
 
 **Cost.** In one run each on busy cores, 200 circuits forwarded 59,000 packets a second, against 0.9.0's 133,000; 1,000 forwarded 20,000. Such a prefix is written twice, and is captured only once the main table has been read. A new longer route of the IGP's wins only once the router has read it.
+
+An independent model-run reading then found that a shorter route with no carrier, which Linux still uses, was not led round, and took the box's packets. Such routes now count (`test_a_shorter_route_that_has_lost_its_carrier_takes_none_of_a_boxs_packets`).

@@ -20,7 +20,8 @@ DiscardBypass::DiscardBypass(RouterId router, int device, TableExits& main, Tabl
       inward_(inward_bypass_of(router)),
       outward_(outward_bypass_of(router)) {}
 
-// What lies inside a prefix is placed first, so that the prefix never takes its packets.
+// What lies inside a prefix is placed before it and removed after it, so that the prefix never takes its
+// packets.
 void DiscardBypass::follow_main(std::span<const ExitEditor::Change> changes) {
   std::vector<IpPrefix> affected;
   for (const auto& [prefix, exits] : changes) {
@@ -33,6 +34,9 @@ void DiscardBypass::follow_main(std::span<const ExitEditor::Change> changes) {
   affected.insert(affected.end(), captured_.begin(), captured_.end());
   std::ranges::sort(affected, std::greater());
   affected.erase(std::unique(affected.begin(), affected.end()), affected.end());
+  for (auto outer = affected.rbegin(); outer != affected.rend(); ++outer) {
+    if (!is_inside_bypassed(*outer)) place(*outer);
+  }
   for (const IpPrefix& prefix : affected) place(prefix);
 }
 

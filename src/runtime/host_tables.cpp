@@ -22,6 +22,7 @@ HostTables::HostTables(RouterId router, std::optional<std::uint32_t> followed, s
   main_ = std::make_unique<TableExits>(
       kMainTable, [](std::optional<TableCopy::Via> /*lost*/) {},
       followed ? TableExits::BySource::kIgnored : TableExits::BySource::kFollowed);
+  if (!followed) main_->keep_lost_routes();
 }
 
 bool HostTables::update(int device) {

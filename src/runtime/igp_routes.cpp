@@ -16,6 +16,7 @@ IgpRoutes::IgpRoutes(RouterId router, int device, const RouteWriter& installed)
       main_(
           kMainTable, [](std::optional<TableCopy::Via> /*lost*/) {}, TableExits::BySource::kFollowed),
       bypass_(inward_bypass_of(router), main_, kThrowsLinger) {
+  main_.keep_lost_routes();
   remove_routers_routes_by(device, inward_bypass_of(router));
 }
 

@@ -27,8 +27,11 @@ std::vector<ExitEditor::Change> TableExits::update(int device) {
   touched.erase(std::unique(touched.begin(), touched.end()), touched.end());
   std::vector<ExitEditor::Change> changes;
   changes.reserve(touched.size());
-  for (const DumpPosition& position : touched)
-    changes.push_back({position.prefix(), exits_of(position.prefix())});
+  for (const DumpPosition& position : touched) {
+    Exits exits = exits_of(position.prefix());
+    if (exits.empty() && keeps_lost_routes_ && has_lost_route(position.prefix())) exits.push_back({kThrow});
+    changes.push_back({position.prefix(), std::move(exits)});
+  }
   editor_.apply(changes);
   return changes;
 }
@@ -47,6 +50,14 @@ Exits TableExits::exits_of(const IpPrefix& prefix) const {
   }
   if (prefix.length == 0) std::ranges::copy(read(DumpPosition::of(prefix)).exits, std::back_inserter(exits));
   return exits;
+}
+
+bool TableExits::has_lost_route(const IpPrefix& prefix) const {
+  const KernelRoutes* routes = copy_.routes_at(DumpPosition::of(prefix));
+  return routes != nullptr && std::ranges::any_of(*routes, [&](const KernelRoute& route) {
+           return !route.is_written_by_router &&
+                  copy_.outcome_of(route, prefix.address.family) == Outcome::kLost;
+         });
 }
 
 TableExits::Reading TableExits::read(const DumpPosition& position, const IpPrefix& sources) const {

@@ -16,6 +16,9 @@ class TableExits {
              BySource by_source = BySource::kIgnored)
       : copy_(table, std::move(ways_changed)), by_source_(by_source) {}
 
+  // From now on, a prefix whose routes only lose their packets has an exit that throws. The host still uses
+  // such a route.
+  void keep_lost_routes() { keeps_lost_routes_ = true; }
   // As TableCopy::update(). Returns what it has applied to exits().
   std::vector<ExitEditor::Change> update(int device);
   TableCopy& copy() { return copy_; }
@@ -30,6 +33,7 @@ class TableExits {
   };
 
   Exits exits_of(const IpPrefix& prefix) const;
+  bool has_lost_route(const IpPrefix& prefix) const;
   Reading read(const DumpPosition& position, const IpPrefix& sources = {}) const;
   void take_in(const KernelRoute& route, IpFamily family, std::uint16_t rank, Reading& reading) const;
 
@@ -37,6 +41,7 @@ class TableExits {
   const BySource by_source_;
   ExitEditor editor_;
   int device_ = 0;
+  bool keeps_lost_routes_ = false;
 };
 
 // Whether a prefix has more to say to the host than that its packets are other routers'.

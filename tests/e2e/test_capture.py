@@ -113,6 +113,20 @@ def test_an_ipv6_default_route_takes_no_captured_packet_though_a_longer_one_shar
     site.wait_for_customers()
 
 
+def test_the_way_round_an_ipv6_default_route_goes_before_its_throws(site):
+    def bypass():
+        return host.sh("ip -6 route show table all | grep 'table 1120100001' || true")
+
+    host = site.hosts[0]
+    wait_for(lambda: "default" in bypass(), "the bypass")
+    monitor = host.serve("sh", "-c", "(for n in $(seq 600); do ip route add fd97::1 dev office table 7;"
+                         "ip route del fd97::1 table 7; sleep 0.05; kill -0 $$ || break; done) >&2 &"
+                         "exec ip -6 monitor route")
+    host.sh("ip -6 route del default")
+    removed = (line for line in monitor.stdout if line.startswith(b"Deleted") and b"1120100001" in line)
+    assert next(removed).startswith(b"Deleted default")
+
+
 def test_a_hosts_ipv6_route_by_source_keeps_its_captured_packets_beside_a_default_route(site):
     def way(source):
         return host.sh(f"ip route get fd98::1 from {source} iif cust1")

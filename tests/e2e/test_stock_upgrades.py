@@ -175,6 +175,22 @@ def test_a_boxs_rules_do_not_grow_with_the_lengths_of_prefixes_nor_yield_to_a_ca
     assert sh("ip rule show iif cust1").count("\n") == 3
 
 
+def test_a_shorter_route_that_has_lost_its_carrier_takes_none_of_a_boxs_packets(make_network):
+    def way():
+        return network.run_in(FIRST, "sh", "ip route get 20.1.0.1 from 20.9.0.2 iif cust1 2>&1 || :")
+
+    network = make_network([(1, 3, 10), (3, 2, 10)])
+    network.run_in(FIRST, "sh", "ip link add office up type veth peer name far; ip link set far up;"
+                   "ip route add 20.0.0.0/8 dev office")
+    upgrade(network, FIRST, patient)
+    upgrade(network, SECOND, lambda text: patient(text).replace('["172', '["20.1.0.0/16", "172'))
+    wait_for(lambda: "dev pl0" in way(), "the capture")
+    network.run_in(FIRST, "ip link set far down")
+    wait_for(lambda: "linkdown" in network.run_in(FIRST, "ip route show 20.0.0.0/8"), "the carrier to go")
+    time.sleep(1.5)
+    assert "dev pl0" in way()
+
+
 def test_a_prefix_that_the_igp_has_moved_is_not_carried_to_its_old_box(make_network):
     network = make_network([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
     for router in FIRST, SECOND:
