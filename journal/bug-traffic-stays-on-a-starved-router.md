@@ -28,7 +28,7 @@ The test on real routers asked for only 3 clean seconds. Asking for 20 showed th
 
 The link is now still expected to carry twice what the starved router took, or the flood if that is less. Of four runs, one returned once in 22 s. `StarvedRouter.IsLeftWithinTwoSecondsOfTheFirstLossAndForAsLongAsItStarves` holds the 20 s on a real link in virtual time, and fails without the fix.
 
-**Cost.** A link of no stated rate that is slower than both the flood and twice what was delivered stays out until it is needed, or for 10 minutes.
+**Cost.** A link of no stated rate that is slower than both the flood and twice what was delivered stays out for a minute, or until it is needed. An independent model-run reading found that it had stayed out for good, since each failed probe renewed the verdict. After a minute the probe now asks only for about what was delivered (`StarvedNeighbor.IsInTheEndProbed…`). So a router that starves for minutes can get its traffic back for a moment in each.
 
 **Left.** Shedding raises no price, so flows on explicit paths stay if they lose under a tenth. A starved neighbour is kept if its sender is late too.
 One that is short by under a third passes its probes, and gets its traffic back every few seconds. Probing for more than the traffic would keep a mended link out that is only a little faster than that. See `StarvedRouter.Still...`.

@@ -65,4 +65,5 @@ The third row is the price: a thin way stays idle where no flow would gain by it
 - **Found by** a model-run audit of the known issues on real routers: seven flows that fit three links at 90% lost about 1% for good, in 3 of 3 networks.
 - **Cause.** Flows were exchanged only off a link that was offered over 103%, and a link drops from 98%.
 - **Fix.** Also off one that has dropped, if the fuller of the two paths gets 3 points emptier. None of 21 networks then lost. Of 100 simulated runs of nine flows, 11 had lost after 2 s, and 1 does (`test_large_flows_seldom_stay_on_a_link_that_is_just_full`).
+- **A fault of that fix,** found by an independent model-run reading: TCP keeps any link full, and could be exchanged for a small flow on a thin way of unknown rate. Unless the flow is losing, the other way must have known rates (`FlowPlacer.AFlowThatJustFillsItsLink…`).
 - **Not kept.** Exchanges after which the flows still do not fit: 1 of 60 runs failed, against none.

@@ -34,7 +34,9 @@ class TwoLinks {
   void run(Duration time) {
     for (const Instant end = now_ + time; now_ < end; now_ += 100ms) {
       for (std::size_t packet = 0; packet < flows_ * 10 * mbps_; ++packet) {
-        if (--countdown_ == 0) countdown_ = balancer.sampler()->add({packet % flows_, 1186, kEgress});
+        const std::uint16_t size = sizes.empty() ? 1186 : sizes[packet % flows_];
+        if (size > 0 && --countdown_ == 0)
+          countdown_ = balancer.sampler()->add({packet % flows_, size, kEgress});
       }
       balancer.advance({graph_, graph_}, keeper_.table(), now_);
       if (std::unique_ptr<PlanJob> job = balancer.take_job(now_)) {
@@ -59,6 +61,7 @@ class TwoLinks {
   Instant now() const { return now_; }
 
   Balancer balancer{kSource, {}};
+  std::vector<std::uint16_t> sizes;  // Of each flow's packets, if they differ. With 0 it sends none.
 
  private:
   static GraphPtr make_graph() {
@@ -108,6 +111,23 @@ TEST(FlowPlacer, RoomThatAnotherSourceHasJustTakenIsNotTakenAgain) {
   links.balancer.hear(RouterId{3}, MoveNotice{1, {{{kSource, PortNumber{1}}, 100}}}, links.now());
   links.run(400ms);
   EXPECT_EQ(links.ports(), before);
+}
+
+TEST(FlowPlacer, AFlowThatJustFillsItsLinkIsExchangedOnlyForAWayOfKnownRate) {
+  for (const float second_mbps : {0.0F, 12.0F}) {
+    TwoLinks links(8, 10);
+    const std::vector<PortNumber> before = links.ports();
+    links.sizes.resize(8);
+    const std::size_t large = std::ranges::find(before, PortNumber{1}) - before.begin();
+    links.sizes.at(large) = 1186;
+    links.sizes.at(std::ranges::find(before, PortNumber{2}) - before.begin()) = 300;
+    links.run(5s);
+    LoadReport report{{PortNumber{1}, 100, 1, 10 * kMegabit}, {PortNumber{2}, 0, 0, second_mbps * kMegabit}};
+    report[0].is_full = true;
+    links.balancer.hear(kSource, report);
+    links.run(400ms);
+    EXPECT_EQ(links.ports()[large], PortNumber(second_mbps > 0 ? 2 : 1));
+  }
 }
 
 // Each of these flows is too large for the first.

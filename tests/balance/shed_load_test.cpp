@@ -57,6 +57,16 @@ TEST_F(StarvedNeighbor, IsNotProbedForAFloodForEver) {
   EXPECT_LT(shrink.probe().rate, 12e6);
 }
 
+TEST_F(StarvedNeighbor, IsInTheEndProbedForAboutWhatItTook) {
+  flood = 2;
+  run(1s, 0.6, false);
+  flood = 0;
+  run(30s, 0, false);
+  EXPECT_GT(shrink.probe().rate, 14e6);
+  run(31s, 0, false);
+  EXPECT_NEAR(shrink.probe().rate, 8.4e6, 0.4e6);
+}
+
 TEST_F(StarvedNeighbor, ThatLosesNothingMovesNoRoute) {
   run(10s, 0, false);
   EXPECT_EQ(shrink.remedy(), Remedy::kNone);

@@ -103,13 +103,18 @@ std::optional<FlowPlacer::Move> FlowPlacer::move_to_room(const Flow& flow, const
 }
 
 // With a smaller flow, if both then fit, and their fuller way is clearly emptier than the flow's is now.
-std::optional<FlowPlacer::Move> FlowPlacer::exchange(const Flow& flow, std::span<Flow> flows) {
+std::optional<FlowPlacer::Move> FlowPlacer::exchange(const Flow& flow, std::span<Flow> flows,
+                                                     bool is_losing) {
+  // TCP keeps any link full, and must not be sent on a guess.
+  const auto is_doubtful = [&](EdgeIndex edge) {
+    return !is_losing && ledger_[edge].rate() == 0 && !absl::c_linear_search(flow.path(), edge);
+  };
   std::optional<Move> best;
   double least = std::min(fullness_of(flow.path(), ledger_) - kLoadBand, 1.0);
   for (Flow& other : flows) {
     if (other.set != flow.set || other.size >= flow.size || other.way == flow.way ||
         !absl::c_linear_search(flow.ways, other.way) || !absl::c_linear_search(other.ways, flow.way) ||
-        !flow.set->may_pin(own_draw(other.key.hash, self_)))
+        !flow.set->may_pin(own_draw(other.key.hash, self_)) || std::ranges::any_of(other.path(), is_doubtful))
       continue;
     ledger_.shift(flow.path(), other.path(), flow.size - other.size);
     const double fullness = std::max(fullness_of(flow.path(), ledger_), fullness_of(other.path(), ledger_));
@@ -152,7 +157,8 @@ std::optional<FlowPlacer::Move> FlowPlacer::move_for(Flow& flow, const FlowOutlo
   }
   if (outlook.is_held_back()) {
     std::optional<Move> move = move_to_room(flow, outlook, now);
-    if (!move && (outlook.is_losing() || outlook.bottleneck().told.is_full)) move = exchange(flow, flows);
+    if (!move && (outlook.is_losing() || outlook.bottleneck().told.is_full))
+      move = exchange(flow, flows, outlook.is_losing());
     return move ? move : trial(flow, outlook, now);
   }
   if (!flow.set->is_detour(flow.way) || flow.ways[0] != flow.home) return std::nullopt;

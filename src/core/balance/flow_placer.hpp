@@ -82,7 +82,7 @@ class FlowPlacer {
   std::optional<Move> move_for(Flow& flow, const FlowOutlook& outlook, std::span<Flow> flows, Instant now);
   std::optional<Move> move_to_room(const Flow& flow, const FlowOutlook& outlook, Instant now);
   double guess_room(const Flow& flow, const FlowOutlook& outlook, Instant now) const;
-  std::optional<Move> exchange(const Flow& flow, std::span<Flow> flows);
+  std::optional<Move> exchange(const Flow& flow, std::span<Flow> flows, bool is_losing);
   std::optional<Move> trial(const Flow& flow, const FlowOutlook& outlook, Instant now);
   bool is_due(const Flow& flow, const FlowOutlook& outlook, Move::Reason reason, Instant now);
   void ask_for_way(const Flow& flow, const FlowOutlook& outlook, const SteeringContext& context, Instant now);

@@ -64,9 +64,10 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
   if (!log.covers(kSpan)) return;
   if (remedy_ != Remedy::kNone) {
     // The flood may have been more than the link itself carries, and then no probe for it would ever pass.
-    // But a neighbour that is still starved would pass one for no more than it took.
+    // But a neighbour that is still starved would pass one for no more than it took, so that comes last.
     if (now >= left_ + kRelapseWithin)
       shed_traffic_ = std::min(shed_traffic_, before_leaving_.delivered / kCollapsedShare);
+    if (now >= left_ + kLongestHold) shed_traffic_ = std::min(shed_traffic_, before_leaving_.delivered);
     review(log, ways, now);
   } else if (log.carriage(1).offered() > 0) {
     // What it carried only briefly may have come out of a policer's bucket, so only a collapse from that
