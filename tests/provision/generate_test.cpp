@@ -527,14 +527,14 @@ TEST_F(Generate, ALinkIsKnownByItsAddressesThoughItsRoutersHadNoSuchLinkMeanwhil
   const std::string routers = R"(router = [{ name = "a", listen = "192.0.2.1:7000" },
     { name = "b", listen = "192.0.2.2:7000" }, { name = "c", listen = "192.0.2.3:7000" }]
   )";
-  generate({{"a", "b"}, {"a", "b"}, {"b", "c"}, {"a", "c"}}, routers + R"(link = [
+  generate({{"a", "b"}, {"a", "b"}}, R"(link = [
     { name = ["a", "b"], addresses = ["10.0.0.0/31", "10.0.0.1/31"] },
     { name = ["a", "b", 1], addresses = ["10.0.1.0/31", "10.0.1.1/31"], encrypt = true }])");
   for (int run = 0; run < 2; ++run) generate({{"b", "c"}, {"a", "c"}}, routers);
   generate({{"a", "b"}, {"b", "c"}, {"a", "c"}},
            routers + R"(link = [{ name = ["a", "b"], addresses = ["10.0.1.0/31", "10.0.1.1/31"] }])");
-  EXPECT_EQ(config("a").router.ports.back().number, PortNumber{2});
-  EXPECT_TRUE(config("a").router.ports.back().encrypt);
+  EXPECT_EQ(config("a").router.ports.front().number, PortNumber{2});
+  EXPECT_TRUE(config("a").router.ports.front().encrypt);
 }
 
 struct StandIn : Generate {
