@@ -219,6 +219,24 @@ def test_a_backup_undoes_rejected_files_that_return_with_it_unless_confirmed_sin
         a.kill()
 
 
+@pytest.mark.parametrize("shares", ["socket", "copied note"])
+def test_a_trial_does_not_undo_another_file(network, shares):
+    a = network.add("a")
+    a.config["control_socket"] = str(a.socket)
+    a.start()
+    a.config["name"] = "tried"
+    try_for(600, a)
+    a.kill()
+    tried, a.file = a.file, network.folder / "other.toml"
+    a.config["name"] = "other"
+    if shares == "copied note":
+        shutil.copy(f"{tried}.trial", f"{a.file}.trial")
+        del a.config["control_socket"]
+        a.socket = a.file.with_suffix(".sock")
+    a.start()
+    assert a.json("show", "config")["name"] == "other"
+
+
 def test_a_file_that_loses_its_socket_during_a_trial_is_undone_with_it(network):
     a = network.add("a")
     a.socket = network.folder / "named"

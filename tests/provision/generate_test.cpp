@@ -533,8 +533,8 @@ TEST_F(Generate, ALinkIsKnownByItsAddressesThoughItsRoutersHadNoSuchLinkMeanwhil
   for (int run = 0; run < 2; ++run) generate({{"b", "c"}, {"a", "c"}}, routers);
   generate({{"a", "b"}, {"b", "c"}, {"a", "c"}},
            routers + R"(link = [{ name = ["a", "b"], addresses = ["10.0.1.0/31", "10.0.1.1/31"] }])");
-  EXPECT_EQ(config("a").router.ports.front().number, PortNumber{2});
-  EXPECT_TRUE(config("a").router.ports.front().encrypt);
+  EXPECT_EQ(config("a").router.ports.back().number, PortNumber{2});
+  EXPECT_TRUE(config("a").router.ports.back().encrypt);
 }
 
 struct StandIn : Generate {

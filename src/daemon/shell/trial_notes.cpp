@@ -12,28 +12,36 @@ namespace plantain {
 
 namespace fs = std::filesystem;
 
-TrialNotes::TrialNotes(const fs::path& file, const RouterConfig& places) {
+TrialNotes::TrialNotes(const fs::path& file, const RouterConfig& places) : configuration_(file) {
   const char* cache = std::getenv("CACHE_DIRECTORY");
   files_.emplace_back((cache != nullptr ? cache / file.filename() : file).native() + ".trial");
   if (!places.control_socket.empty()) files_.emplace_back(places.control_socket.native() + ".settled");
   for (const fs::path& note : files_) {
     std::int64_t settled = 0;
     std::int64_t open = 0;
+    fs::path tried_file;
     fs::path folder;
     std::string confirmed;
-    if (!(std::ifstream(note) >> settled >> open >> folder >> std::quoted(confirmed))) continue;
+    if (!(std::ifstream(note) >> settled >> open >> tried_file >> folder >> std::quoted(confirmed))) continue;
     confirmed_.insert(confirmed);
     settled_ = std::max(settled_, settled);
     if (open <= open_) continue;
     open_ = open;
+    tried_file_ = tried_file;
     folder_ = folder;
   }
   if (is_settled(open_)) close();
 }
 
+fs::path TrialNotes::folder_of_open_trial() const {
+  std::error_code absent;
+  return fs::equivalent(tried_file_, configuration_, absent) ? folder_ : "";
+}
+
 void TrialNotes::open(std::int64_t trial, const fs::path& state_dir) {
   settled_ = std::min(settled_, trial - 1);  // The clock may have been set back.
   open_ = trial;
+  tried_file_ = configuration_;
   folder_ = state_dir;
   write();
 }
@@ -50,12 +58,13 @@ void TrialNotes::settle(std::int64_t trial, const std::string& confirmed) {
 
 void TrialNotes::close() {
   open_ = 0;
+  tried_file_.clear();
   folder_.clear();
 }
 
 void TrialNotes::write() const {
   std::ostringstream text;
-  text << settled_ << ' ' << open_ << ' ' << folder_ << ' '
+  text << settled_ << ' ' << open_ << ' ' << tried_file_ << ' ' << folder_ << ' '
        << std::quoted(confirmed_.size() == 1 ? *confirmed_.begin() : "") << '\n';
   for (const fs::path& note : files_) {
     try {

@@ -20,9 +20,10 @@ class TrialNotes {
   bool is_empty() const { return settled_ == 0 && open_ == 0; }
   // It was confirmed, or later files were.
   bool is_settled(std::int64_t trial) const { return trial <= settled_; }
-  // The one that is still on, or whose undo stands, and its state folder. Zero and empty if none is known.
+  // The one that is still on, or whose undo stands. Zero if none is known.
   std::int64_t open_trial() const { return open_; }
-  const std::filesystem::path& folder_of_open_trial() const { return folder_; }
+  // Empty unless it is a trial of this very file, since notes are copied, and files share sockets.
+  std::filesystem::path folder_of_open_trial() const;
   // Whether the configuration with this hash is the last that was confirmed.
   bool is_confirmed(const std::string& hash) const { return confirmed_.contains(hash); }
 
@@ -35,9 +36,11 @@ class TrialNotes {
   void close();
   void write() const;
 
+  std::filesystem::path configuration_;
   std::vector<std::filesystem::path> files_;
   std::int64_t settled_ = 0;
   std::int64_t open_ = 0;
+  std::filesystem::path tried_file_;
   std::filesystem::path folder_;
   std::set<std::string> confirmed_;  // The notes differ if one is from a backup.
 };
