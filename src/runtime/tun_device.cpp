@@ -25,10 +25,10 @@ constexpr int kQueueLength = 2000;
 constexpr int kMostQueuesWorth = 8;
 
 // An unprivileged router may use a device that was made for it, and then that must be up already.
-void try_to_bring_up(ifreq request, int queues) {
+void try_to_bring_up(ifreq request, int queue_length) {
   const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   if (::ioctl(socket.get(), SIOCGIFTXQLEN, &request) == 0 && request.ifr_qlen == kStockQueueLength) {
-    request.ifr_qlen = kQueueLength * std::min(queues, kMostQueuesWorth);
+    request.ifr_qlen = queue_length;
     ::ioctl(socket.get(), SIOCSIFTXQLEN, &request);
   }
   if (::ioctl(socket.get(), SIOCGIFFLAGS, &request) < 0) return;
@@ -49,8 +49,7 @@ std::string cause_of(int error, const std::string& name, bool is_one_of_several)
   return error == EPERM ? ": it belongs to another user or group" : "";
 }
 
-FileDescriptor open_queue(const std::string& name, int queues) {
-  const bool is_one_of_several = queues > 1;
+FileDescriptor open_queue(const std::string& name, bool is_one_of_several, int queue_length) {
   const std::string failure = "cannot open the TUN device " + name;
   if (name.empty() || name.size() >= IFNAMSIZ)
     throw std::system_error(ENAMETOOLONG, std::generic_category(), failure);
@@ -67,7 +66,7 @@ FileDescriptor open_queue(const std::string& name, int queues) {
   // A device that outlived another program keeps that program's header size.
   const int header_size = sizeof(OffloadHeader);
   checked(::ioctl(queue.get(), TUNSETVNETHDRSZ, &header_size), failure);
-  try_to_bring_up(request, queues);
+  try_to_bring_up(request, queue_length);
   return queue;
 }
 
@@ -109,7 +108,9 @@ void TunDevice::open() {
                             "cannot open the TUN device " + name_ + ": another program has it open");
   }
   const int workers = static_cast<int>(handed_over_.size());
-  FileDescriptor first = open_queue(name_, workers);
+  // Only the filter can keep a long queue short in an overload.
+  const int length = kQueueLength * (filter_.program() ? std::min(workers, kMostQueuesWorth) : 1);
+  FileDescriptor first = open_queue(name_, workers > 1, length);
   const bool takes_joined_udp = offer_offloads(first) && cuts_frames_for_tunnels();
   const bool is_steered = workers > 1 && steer_by_flow(first, name_);
   if (int filter = filter_.program().get(); filter >= 0)
@@ -118,7 +119,7 @@ void TunDevice::open() {
   for (std::size_t worker = 0; worker < queues.size(); ++worker) {
     FileDescriptor& end = worker == 0 || is_steered ? queues[worker].reading : queues[worker].writing;
     end = worker > 0 && is_steered
-              ? open_queue(name_, workers)
+              ? open_queue(name_, true, length)
               : FileDescriptor(checked(::fcntl(first.get(), F_DUPFD_CLOEXEC, 0), "cannot share " + name_));
     queues[worker].takes_joined_udp = takes_joined_udp;
   }

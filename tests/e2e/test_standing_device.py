@@ -79,6 +79,12 @@ def test_a_queue_that_is_never_empty_loses_no_fresh_packet(network, is_moved, le
     pytest.fail("the host stalled in every run")
 
 
+def test_several_workers_get_no_longer_queue_where_nothing_can_keep_it_short(network):
+    host, router = Host(network), network.add("a", access={"tun": "pl0"}, workers=4)
+    router.start(wrapper=[*host.wrapper, *WITHOUT_BPF])
+    host.sh("ip link show pl0 | grep -w 'qlen 2000'")
+
+
 def test_what_overflows_a_device_in_another_namespace_is_counted(network):
     _, router, send = start_ingress(network, is_moved=True)
     with paused(router):
