@@ -106,6 +106,15 @@ TEST(FullClass, StaysOnALinkThatOnlyATransferFills) {
   }
 }
 
+TEST(FullClass, StillKeepsToALinkThatHasShrunkByAFifthBesideOneThatItAvoids) {
+  LoadStory story = triangle({{kPlain}, PathChoice::kShortest, {"satellite"}}, 8);
+  story.links[1].tags = {"satellite"};
+  story.steps.push_back({3s, LoadStory::SetRate{0, 8.2}});
+  const double loss = loss_after(story, 2s, 4s);
+  EXPECT_LT(loss, 0.15);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(loss, 0.001), "loss");
+}
+
 // Its flows are not placed by their size, so one that has left makes room for its own return.
 TEST(FullClass, StillKeepsReturningIfItHasOnlyAFewLargeFlows) {
   double worst = 0;

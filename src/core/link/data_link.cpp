@@ -848,8 +848,8 @@ void DataLink::review() {
       const std::size_t index = raw(queue.traffic_class);
       const std::uint64_t offered = queue.stream.bundler().bytes_closed() + queue.bytes_refused;
       const bool waits = is_paced && queue.own_pace == kUnpaced && queue.stream.queue_delay(now) > kLongQueue;
-      monitor_.rate->squeezed[index].note(offered - std::exchange(offered_at_review_[index], offered), waits,
-                                          probe_.is_ordered(), now);
+      monitor_.rate->squeezed[index].note(offered - std::exchange(offered_at_review_[index], offered),
+                                          now - last_review_, waits, probe_.is_ordered(), now);
     }
     // Transfers in a lighter class are meant to make do with what they get.
     const bool is_owed_more = queue.traffic_class == TrafficClass::kLowerEffort

@@ -14,11 +14,11 @@ namespace plantain {
 
 class SqueezedClass {
  public:
-  // At each review of each worker, with what that worker was offered since its last.
-  void note(std::uint64_t offered_bytes, bool is_squeezed, bool is_probed, Instant now) {
-    const double reviewed_rate = static_cast<double>(offered_bytes) / (kReviewInterval / 1.0s);
+  // At each review of each worker, with what that worker was offered in the `span` since its last.
+  void note(std::uint64_t offered_bytes, Duration span, bool is_squeezed, bool is_probed, Instant now) {
     const Duration passed = std::max(now - std::exchange(noted_, std::max(now, noted_)), 0ns);
-    lately_ = lately_ * kept_after(passed) + reviewed_rate * (1 - kept_after(kReviewInterval));
+    lately_ *= kept_after(passed);
+    if (span > 0ns) lately_ += static_cast<double>(offered_bytes) / (span / 1.0s) * (1 - kept_after(span));
     // A probe of a trickle would take many seconds.
     if (is_squeezed && lately_ > kSlowestLink / 4) rate_ = std::max(rate_, lately_);
     if (is_squeezed || is_probed) wanted_until_ = now + kMemory;
