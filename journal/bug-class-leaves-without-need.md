@@ -8,3 +8,13 @@
 - **Tests.** `FullClass.ReturnsAfterASurge…`, `FullClass.SeldomTriesALink…` and `FullClass.StaysOnALinkThatOnlyATransferFills`. On real routers voice now loses nothing, and the transfer gets 17.5 Mbit/s.
 - **Cost.** A class that is too large for a link which others also keep full loses packets at each trial. An excess of under 2% stays, and so does any class on a link of 0.9.0.
 - **Left.** A few large flows still go back and forth (`FullClass.StillKeepsReturningIfItHasOnlyAFewLargeFlows`). One that fits on no path loses 30% on a thin spare, where it lost 13% by staying.
+
+## Faults of that fix
+
+An independent model-run test of it found three.
+
+- A class in bursts of 0.25 s was never named, and lost 7.3%. Readings now count together across a pause after heavy loss, and it loses 2.0 to 3.5%, about as before the fix. That was measured on real routers, and has no test.
+- A class with under half of the traffic loses packets in its first trial, past 2 s (`FullClass.StillTriesToReturnAtOnce…`).
+- Any class loses its excess on a full link of 0.9.0, as it did in that release.
+
+It also found that an `avoid` class keeps to a link that has shrunk by a fifth, as on 0.9.0 (`FullClass.StillKeepsToALinkThatHasShrunk…`). No fix was tried.

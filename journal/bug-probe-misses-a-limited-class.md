@@ -5,4 +5,5 @@
 - **Cause.** A class that has the link almost to itself gets no pace of its own, so the probe went in the default class. Only the lower-effort class was remembered for that, and only by the worker that probes.
 - **Fix.** All workers keep one record for each class. The finder's link now stays out, and nothing is lost.
 - **Tests.** `RateProbe.MustDoSoWhicheverWorkerHadThatClass` and `RateProbe.MustPassInAHeavierClassThatHadTheLinkToItself`.
-- **Cost.** A link that was left while it held up voice needs one more probe to return.
+- **A fault of the fix,** found by an independent model-run test: one surge into a lasting limit on voice kept the link out for good. Voice and the assured classes are now forgotten after 30 s (`RateProbe.ASurgeOfVoice…`), so traffic tries a limit that it still exceeds about that often.
+- **Cost.** A link that was left while it held up those classes needs one more probe for each. With both, a mended link of 40 ms returned after 3.0 to 3.6 s, not 1.5.

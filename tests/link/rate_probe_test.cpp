@@ -92,6 +92,17 @@ TEST(RateProbe, MustPassInAHeavierClassThatHadTheLinkToItself) {
   }
 }
 
+TEST(RateProbe, ASurgeOfVoiceIntoItsLastingLimitKeepsNoLinkOutForGood) {
+  TwoEnds pair;
+  pair.ends[0].fibre.class_mbps[raw(TrafficClass::kExpedited)] = 3;
+  settle(pair);
+  play(pair, {{.mbps = 6, .tos = kVoiceTos}}, 1s);
+  play(pair, {}, 1s);
+  order(pair, kOrder);
+  pair.run_for(35s);
+  EXPECT_GT(passes(pair), 0U);
+}
+
 TEST(RateProbe, LeavesASharedUplinkToTrafficThatFits) {
   for (const unsigned workers : {1, 4}) {
     for (const Duration queue : {5ms, 50ms, 500ms}) {

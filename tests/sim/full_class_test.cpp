@@ -115,6 +115,12 @@ TEST(FullClass, StillKeepsToALinkThatHasShrunkByAFifthBesideOneThatItAvoids) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(loss, 0.001), "loss");
 }
 
+TEST(FullClass, StillTriesToReturnAtOnceIfItHasUnderHalfOfALinkThatIsTooSmall) {
+  const double loss = loss_after(beside_bulk(kVoice, 12, 14, 100), 2s, 3s);
+  EXPECT_LT(loss, 0.2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(loss, 0.001), "loss");
+}
+
 // Its flows are not placed by their size, so one that has left makes room for its own return.
 TEST(FullClass, StillKeepsReturningIfItHasOnlyAFewLargeFlows) {
   double worst = 0;

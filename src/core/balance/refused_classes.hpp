@@ -51,8 +51,11 @@ class RefusedClasses {
     bool lacks_room(const Volume& so_far, double main_part, bool is_full, Instant now) {
       const Volume lately = so_far - std::exchange(so_far_, so_far);
       const bool is_refused = lately.refused > kHeededShare * std::max(lately.offered, 0.0);
-      refused_readings_ = is_refused ? refused_readings_ + 1 : 0;
-      if (is_named_ || refused_readings_ >= kReadingsToHeed) overloaded_ = now;
+      // Bursts that lose much count together, though pauses part them.
+      if (is_refused && lately.refused > Carriage::kMostResponsiveLoss * lately.offered) flooded_ = now;
+      if (!is_refused && now > flooded_ + kLongestPause) refused_readings_ = 0;
+      refused_readings_ += is_refused ? 1 : 0;
+      if (is_named_ || (is_refused && refused_readings_ >= kReadingsToHeed)) overloaded_ = now;
       if (!is_full) return is_named_ = false;
       if (!is_named_ && overloaded_ > returned_ && now < overloaded_ + kRefusalMemory) {
         const bool has_failed_trial = now < returned_ + kRefusalMemory;
@@ -72,6 +75,7 @@ class RefusedClasses {
     // A few transfers slow down for less, and sooner.
     static constexpr double kHeededShare = 0.02;
     static constexpr std::size_t kReadingsToHeed = 4;
+    static constexpr Duration kLongestPause = 500ms;
     static constexpr Duration kFirstHold = 600ms;
     static constexpr Duration kSecondHold = 1min;
     static constexpr Duration kLongestHold = 10min;
@@ -80,6 +84,7 @@ class RefusedClasses {
     std::size_t refused_readings_ = 0;  // In a row.
     bool is_named_ = false;
     Instant overloaded_ = Instant::min();
+    Instant flooded_ = Instant::min();
     Instant needed_{};
     Instant returned_ = Instant::min();
     Duration hold_{};

@@ -858,6 +858,12 @@ void DataLink::review() {
     if (queue.own_pace != kUnpaced && is_owed_more && !monitor_.is_quiet(now))
       paced_apart += queue.stream.queued_bytes();
   });
+  if (const TrafficClass probed = probed_class_.which; context_.settings.worker == 0 &&
+                                                       probed != TrafficClass::kLowerEffort &&
+                                                       monitor_.rate->squeezed[raw(probed)].is_stale(now)) {
+    monitor_.rate->squeezed[raw(probed)].forget();
+    order_probe(ordered_probe_);
+  }
   const std::uint64_t bytes = figures_.events(LinkEvent::kBytesSent);
   const double seconds = std::max(now - std::exchange(last_review_, now), kReviewInterval / 2) / 1.0s;
   CounterSet<LinkGauge>& gauges = figures_.gauges;

@@ -21,10 +21,13 @@ class SqueezedClass {
     if (span > 0ns) lately_ += static_cast<double>(offered_bytes) / (span / 1.0s) * (1 - kept_after(span));
     // A probe of a trickle would take many seconds.
     if (is_squeezed && lately_ > kSlowestLink / 4) rate_ = std::max(rate_, lately_);
+    if (is_squeezed) squeezed_ = now;
     if (is_squeezed || is_probed) wanted_until_ = now + kMemory;
     if (now > wanted_until_) rate_ = 0;
   }
   void forget() { rate_ = 0; }
+  // Only traffic can tell whether a surge into a lasting limit is over.
+  bool is_stale(Instant now) const { return rate_ > 0 && now > squeezed_ + kLongestMemory; }
 
   // In bytes a second, or 0.
   double rate() const { return rate_; }
@@ -32,10 +35,12 @@ class SqueezedClass {
  private:
   static constexpr Duration kSpan = 300ms;
   static constexpr Duration kMemory = 5s;
+  static constexpr Duration kLongestMemory = 30s;
 
   static double kept_after(Duration time) { return std::exp(-(time / 1.0s) / (kSpan / 1.0s)); }
 
   Instant noted_{};
+  Instant squeezed_{};
   Instant wanted_until_{};
   double lately_ = 0;
   double rate_ = 0;
