@@ -99,7 +99,7 @@ TEST(RateProbe, ASurgeOfVoiceIntoItsLastingLimitKeepsNoLinkOutForGood) {
   play(pair, {{.mbps = 6, .tos = kVoiceTos}}, 1s);
   play(pair, {}, 1s);
   order(pair, kOrder);
-  pair.run_for(35s);
+  pair.run_for(8s);
   EXPECT_GT(passes(pair), 0U);
 }
 

@@ -27,7 +27,7 @@ class SqueezedClass {
   }
   void forget() { rate_ = 0; }
   // Only traffic can tell whether a surge into a lasting limit is over.
-  bool is_stale(Instant now) const { return rate_ > 0 && now > squeezed_ + kLongestMemory; }
+  bool is_stale(Instant now) const { return rate_ > 0 && now > squeezed_ + kMemory; }
 
   // In bytes a second, or 0.
   double rate() const { return rate_; }
@@ -35,7 +35,6 @@ class SqueezedClass {
  private:
   static constexpr Duration kSpan = 300ms;
   static constexpr Duration kMemory = 5s;
-  static constexpr Duration kLongestMemory = 30s;
 
   static double kept_after(Duration time) { return std::exp(-(time / 1.0s) / (kSpan / 1.0s)); }
 
