@@ -7,3 +7,5 @@
 - **Tests.** `RateProbe.MustDoSoWhicheverWorkerHadThatClass` and `RateProbe.MustPassInAHeavierClassThatHadTheLinkToItself`.
 - **A fault of the fix,** found by an independent model-run test: one surge into a lasting limit on voice kept the link out for good, though its way round lost 20%. Voice and the assured classes are now forgotten after 5 s (`RateProbe.ASurgeOfVoice…`). So traffic still tries a limit that it goes on exceeding, only later.
 - **Cost.** A link that was left while it held up those classes needs one more probe for each. With both, a mended link of 40 ms returned after 3.0 to 3.6 s, not 1.5.
+
+`RateProbe.StillPassesAfterFiveSecondsThoughALimitOnVoiceStands` shows what is left.

@@ -103,6 +103,19 @@ TEST(RateProbe, ASurgeOfVoiceIntoItsLastingLimitKeepsNoLinkOutForGood) {
   EXPECT_GT(passes(pair), 0U);
 }
 
+// A known issue, and the other side of the test above: a link that is out cannot tell the two apart.
+TEST(RateProbe, StillPassesAfterFiveSecondsThoughALimitOnVoiceStands) {
+  TwoEnds pair;
+  pair.ends[0].fibre.class_mbps[raw(TrafficClass::kExpedited)] = 3;
+  settle(pair);
+  play(pair, {{.mbps = 6, .tos = kVoiceTos}}, 3s);
+  order(pair, kOrder);
+  pair.run_for(3s);
+  EXPECT_EQ(passes(pair), 0U);
+  pair.run_for(7s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(passes(pair), 0U), "passes");
+}
+
 TEST(RateProbe, LeavesASharedUplinkToTrafficThatFits) {
   for (const unsigned workers : {1, 4}) {
     for (const Duration queue : {5ms, 50ms, 500ms}) {

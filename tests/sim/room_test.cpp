@@ -473,6 +473,18 @@ TEST(Room, StillStaysOnALinkThatHasShrunkByUnderATenth) {
                     5s, 0.1);
 }
 
+// Once it enters at c, it would lose 39% on the shrunken link.
+TEST(Room, StillKeepsALinkOutOnceItsTrafficBeginsToCrossAFarLargerOverload) {
+  LoadStory story = beside_a_far_larger_overload({2s, SetRate{2, 2}});
+  story.demands = {{kC, {kB}}, {kC, {kA}}, {kA, {kB}}};
+  story.steps.front() = {0s, Offer{2, 3}};
+  story.steps.push_back({7s, Offer{2, 0}});
+  story.steps.push_back({7s, Offer{0, 3}});
+  const double lost = loss_after(story, 2s, 5s);
+  EXPECT_LT(lost, 0.8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lost, 0.45), "lost");
+}
+
 TEST(Room, StillForgetsAShrunkenLinkIfBothItsRoutersRestartAtOnce) {
   expect_known_loss(triangle({kA, kB, 100, kUnstated}, 100, kUnstated,
                              {{0s, Offer{0, 4}}, {2s, SetRate{0, 3}}, {6s, Restart{kA}}, {6s, Restart{kB}}}),
