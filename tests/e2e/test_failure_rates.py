@@ -13,9 +13,9 @@ from schedules import count_failures, draws_of, failing_schedules
 pytestmark = [pytest.mark.big, pytest.mark.simulated]
 
 # Failures among the runs that each test plays.
-DRAWN = 11
+DRAWN = 10
 DRAWN_WITH_TRANSFERS = 31
-SAVED = 307
+SAVED = 301
 IMPAIRMENTS = 1
 
 ONLY_SOMETIMES = re.compile(r"(recovery|spreading) violated \d+ times")
