@@ -48,10 +48,14 @@ include(cmake/Libraries.cmake)
 set(layers
   common/base common/input
   # The protocol: no sockets, threads or clocks.
-  core/wire core/link core/routing core/forward core/linkstate core/paths core/balance core/policy core/control
+  core/wire core/link/base core/link/arq core/link/rate core/link/health core/link/queue core/link
+  core/routing core/forward core/linkstate core/paths core/balance core/policy
+  core/control/topology core/control/prefixes core/control/steering core/control
   core/igp
   # The rest of plantaind, which so cannot include anything of the lab.
-  runtime daemon/config daemon/admin daemon/history daemon/shell
+  runtime/base runtime/netlink runtime/udp runtime/tun runtime/fib runtime/worker
+  daemon/config daemon/admin daemon/history daemon/process daemon/state daemon/ports daemon/host daemon/status
+  daemon/igp daemon/router daemon/api daemon/main
   tools/topology tools/provision
   lab/emulation lab/trace lab/daemon lab/scenario lab/traffic lab/check lab/sim lab/runner
   tools/plan tools/map tools/cli)

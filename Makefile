@@ -47,13 +47,13 @@ test-core:
 	$(call configure,$(BUILD),$(FOR_TESTS))
 	$(call compile,$(BUILD),plantain $(CORE_TESTS:=_tests))
 	$(call ctest,$(BUILD)) -L "^($$(echo $(CORE_TESTS) | tr ' ' '|'))$$"
-	$(call pytest,$(BUILD),not big) --numprocesses $$(($$(nproc) / 4)) tests/e2e/test_schedules.py
+	$(call pytest,$(BUILD),not big) --numprocesses $$(($$(nproc) / 4)) tests/e2e/promises/test_schedules.py
 
 test-rates:
 	@$(INSTALL_PACKAGES) build test
 	$(call configure,$(BUILD),$(FOR_TESTS))
 	$(call compile,$(BUILD),plantain)
-	$(call pytest,$(BUILD),big) -rP tests/e2e/test_failure_rates.py
+	$(call pytest,$(BUILD),big) -rP tests/e2e/promises/test_failure_rates.py
 
 test-asan test-tsan: test-%: test-%-units test-%-routers
 

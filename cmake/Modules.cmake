@@ -19,9 +19,9 @@ function(plantain_library name)
   target_link_libraries(plantain_${name} PUBLIC ${ARGN})
 endfunction()
 
-# plantain_tests(NAME DEPENDENCY...): the folder's sources as the GoogleTest program NAME_tests.
+# plantain_tests(NAME DEPENDENCY...): the sources in and under the folder as the GoogleTest program NAME_tests.
 function(plantain_tests name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_tests ${sources})
   set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -1,6 +1,6 @@
 // Packets from a TUN device, each after its offload header, are cut into segments and joined again.
 #include "fuzzer.hpp"
-#include "runtime/joined_frames.hpp"
+#include "runtime/tun/joined_frames.hpp"
 #include "samples.hpp"
 
 namespace plantain {

@@ -25,5 +25,5 @@ such drops fail a pair beyond chance, or, as before, beyond the raw loss. That s
 A restart is compared with what each neighbour held at link-up, since
 later an older advertisement can rightly cross a newer one. Uncarriable pairs pass, and loops show only in traced packets.
 
-**Tests.** New cases in `tests/check/`, `TrafficTally.*`, `TroubledPorts.*` and `tests/e2e/test_lab_truth.py`. Two tests of `OnlyImpairedLinks`
+**Tests.** New cases in `tests/check/`, `TrafficTally.*`, `TroubledPorts.*` and `tests/e2e/lab/test_lab_truth.py`. Two tests of `OnlyImpairedLinks`
 asserted that the raw loss passes; they keep their figures, on links too long to repair. **Cost.** None measured.

@@ -12,7 +12,7 @@ cannot know. The table demanded every member.
 nowhere else. `show flow` uses the router's own tests, and says when an SPI, a GRE key or a flow label decides. The table shows `-` for what
 is missing.
 
-**Test.** `tests/e2e/test_true_answers.py`.
+**Test.** `tests/e2e/operations/test_true_answers.py`.
 
 **Cost.** None measured.
 

@@ -9,6 +9,6 @@
 **Fix.** Offers leave by the port's second socket, which sends nothing else. A neighbour that comes back sends offers of its own, and the
 answers leave by the first.
 
-**Test.** `tests/e2e/test_dead_neighbors.py`. The script that found it now shows 0 of 50.
+**Test.** `tests/e2e/links/test_dead_neighbors.py`. The script that found it now shows 0 of 50.
 
 **Cost.** None measured.

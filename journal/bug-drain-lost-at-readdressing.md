@@ -8,7 +8,7 @@
 
 **Fix.** Both know a port by its number, which is never given to another neighbour anyway.
 
-**Test.** `tests/e2e/test_confirmed_changes.py`, and `Reload.APortWhoseNeighborHasMovedKeepsItsDrainAndItsCost`, which replaces a test that
+**Test.** `tests/e2e/operations/test_confirmed_changes.py`, and `Reload.APortWhoseNeighborHasMovedKeepsItsDrainAndItsCost`, which replaces a test that
 asserted the bug.
 
 **Cost.** A port that really is rewired stays drained until it is undrained.

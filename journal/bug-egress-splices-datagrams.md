@@ -14,5 +14,5 @@
 - **Cause.** All came from the gate that held pieces at the egress until their datagram was whole. It kept an orphan for 2 s, which is longer than a fast sender's 16-bit number takes to come round.
   It then released the orphan next to a new first piece. That defeated Linux's own guard, which discards a piece once 64 others of its sender have followed it. The new tail became the next orphan.
 - **Fix.** The gate is gone. [Why it was not mended](fragments-pass-unheld.md).
-- **Tests.** `WhateverWasLostBeforeEachPieceLeavesAtOnce`, and `tests/e2e/test_like_linux.py`, which fails on 0.9.0.
+- **Tests.** `WhateverWasLostBeforeEachPieceLeavesAtOnce`, and `tests/e2e/edge/test_like_linux.py`, which fails on 0.9.0.
 - **Cost.** Pieces that are lost anywhere but in a link's full queue leave their siblings in the far host, as with any router.

@@ -4,7 +4,7 @@
 
 **Cause.** CI played seeds 1 to 200, whose schedules change whenever the drawing does. Failures beyond those were noted and not kept.
 
-**Fix.** `tests/sim/schedules/` keeps 16 as files, and `tests/e2e/test_schedules.py` plays them and the small scenarios. Each was tried with 20 draws of the hosts' timing:
+**Fix.** `tests/sim/schedules/` keeps 16 as files, and `tests/e2e/promises/test_schedules.py` plays them and the small scenarios. Each was tried with 20 draws of the hosts' timing:
 
 | Folder | Failed | Test |
 | --- | --- | --- |
@@ -27,7 +27,7 @@ A campaign of 4,000 left twelve failures unsaved, and the drawing avoids seed 50
 | Bursts of 30 at 40% loss | 1301345: 1 of 5 |
 | Stalls that lose packets get sound links graded lossy | 1301769: 6, 1200992: 1 |
 
-One expected failure for a whole folder hid which schedules a fix had mended. Now each that fails in 15 draws has its own, and `tests/e2e/schedules.py` sorts them.
+One expected failure for a whole folder hid which schedules a fix had mended. Now each that fails in 15 draws has its own, and `tests/e2e/support/schedules.py` sorts them.
 
 ## Ten thousand fresh ones
 

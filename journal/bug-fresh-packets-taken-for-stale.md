@@ -9,7 +9,7 @@
   - A marker sent through the queue needs a socket in the device's namespace, passes the host's firewall, and is lost when the queue is full.
   - Reading the whole queue into the router shows its length without privileges. But it takes tens of megabytes a worker, and doubles the wait behind a full queue.
   - Dropping only what is 0.9 s old would keep an overloaded queue at just that wait, which leaves nothing of the egress's second for the way there.
-- **Tests.** `tests/e2e/test_standing_device.py`, which fails without the fix, and `device_backlog_test.cpp`.
+- **Tests.** `tests/e2e/edge/test_standing_device.py`, which fails without the fix, and `device_backlog_test.cpp`.
 - **Cost.** One atomic addition in the kernel for each frame.
 
 ## Without `CAP_BPF`

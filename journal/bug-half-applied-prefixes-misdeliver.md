@@ -31,7 +31,7 @@ Three gaps were found by reading that fix. Independent model-run tests of the ed
 | A restarted gateway delivered 245 to 304 of another router's packets at its own edge. | Its own prefixes picked the egress while the table loaded. | It is no egress for its own customers until the table is whole (T9). |
 | After an owner of 200,000 prefixes restarted, one more took 6.5 s to cross a busy link, against 0.7 s in 0.7.0. | It queued behind parts that only repeated what was known, and those now keep to the link's rate. | Such parts go last (F4): 0.2 s. |
 
-**Tests.** `tests/control/prefix_order_test.cpp` and `tests/e2e/test_prefix_changes.py`.
+**Tests.** `tests/control/prefix_order_test.cpp` and `tests/e2e/routing/test_prefix_changes.py`.
 
 **Cost.** 12 bytes a part, for routers with over 56 prefixes. While a part is missing, a withdrawal or a new router's prefixes wait up to 1 s. A router
 that starts with an absent neighbour drops packets between its own customers for 1 s, and any does while its table loads.

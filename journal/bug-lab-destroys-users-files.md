@@ -12,4 +12,4 @@
 | A new lab began with the last one's drain. | State folders were kept. | A first start empties them. A host that joins a run keeps them. |
 | `lab down` hung for ever if `lab.keeper` was deleted. | It knew no other way to ask. | It signals the process in `lab.json`, if that has the lock open, and gives up after 60 s. |
 
-**Tests.** `tests/e2e/test_users_files.py`. **Cost.** A folder that holds such a file is refused, where it used to work.
+**Tests.** `tests/e2e/lab/test_users_files.py`. **Cost.** A folder that holds such a file is refused, where it used to work.

@@ -9,7 +9,7 @@
 - **Given up on paper.**
   - Remembering everything for 2.5 s is simpler. But it would refuse a dual-homed sender's honest repeats for as long, and take 2.5 times the memory.
   - Discarding until the device is empty never ends under a flood that is quicker than discarding. Counting frames against the queue's length does end, and spares a full queue that turns over quickly.
-- **Tests.** `tests/e2e/test_late_returns.py`, `device_backlog_test.cpp`, and `APacketIsKnownForAsMuchLongerAsTheRoutersInputsLag`.
+- **Tests.** `tests/e2e/edge/test_late_returns.py`, `device_backlog_test.cpp`, and `APacketIsKnownForAsMuchLongerAsTheRoutersInputsLag`.
 - **Cost.** A pause of about 0.9 s now empties the ingress's device, where it took 1.5 s. Workers of a router that has several wake ten times a second when idle.
 - **A fault of the fix.** An independent model-run test found it discarding fresh packets: beside 128 TCP streams, at a `txqueuelen` of 10,000, voice lost 3 to 4%. A short queue that never empties cannot be told from a full one.
   The first bound was also up to twice too high, and a standing queue was allowed only 0.6 s. Both are mended. The rest has [its own entry](bug-fresh-packets-taken-for-stale.md).

@@ -12,7 +12,7 @@
 
 **Wrong guess.** Adding the penalty was not enough: the load model's searches stopped at it, and lost the traffic behind a drained bridge.
 
-**Tests.** Five in `tests/e2e/test_plan.py`. **Cost.** One route tree for each router, above 255 routers.
+**Tests.** Five in `tests/e2e/plan/test_plan.py`. **Cost.** One route tree for each router, above 255 routers.
 
 ## Large flows
 

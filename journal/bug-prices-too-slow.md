@@ -27,6 +27,6 @@ Mean loss from 2 s after the surge or the repair, in the simulator, over 4 seeds
 
 **What went wrong first.** Growing every rise of a link with a queue made links that share a load race each other, and lost more than before at 88 to 93%. The constants were then chosen on these cases, so expect others to do a little worse.
 
-`tests/e2e/test_balanced_faults.py` strikes 150 drawn networks at 70% of their room with three faults each. Three lose more than 0.1% after 2 s, at most 0.8%; on 0.7.0 three do too, at most 3%.
+`tests/e2e/routing/test_balanced_faults.py` strikes 150 drawn networks at 70% of their room with three faults each. Three lose more than 0.1% after 2 s, at most 0.8%; on 0.7.0 three do too, at most 3%.
 
 What this left is in [the sequel](bug-load-pushed-back-and-forth.md).

@@ -10,7 +10,7 @@ its disk disagreed.
 **Fix.** Requests are numbered as they arrive, and a change never replaces one with a higher number. The router and the disk are told in one
 step.
 
-**Test.** `tests/e2e/test_confirmed_changes.py`. The script that found it now shows 0 of 30.
+**Test.** `tests/e2e/operations/test_confirmed_changes.py`. The script that found it now shows 0 of 30.
 
 **Cost.** None measured.
 

@@ -13,6 +13,6 @@ Without `/proc`, commands said only "No such file or directory", and failures to
 **Fix.** Each of the first three is an error. The wait includes the router's longest round trip. Reloads warn, and the alert counts
 `no_prefix`.
 
-**Test.** `tests/e2e/test_confirmed_changes.py` and `test_true_answers.py`. The longer wait and the alert have none.
+**Test.** `tests/e2e/operations/test_confirmed_changes.py` and `test_true_answers.py`. The longer wait and the alert have none.
 
 **Cost.** A client that sent members which meant nothing now gets an error.

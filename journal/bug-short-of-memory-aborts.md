@@ -6,7 +6,7 @@
 - **Fix.** After each 2 MiB that it reads, a worker tries to map as much as it could soon need, plus 8 MiB. While that fails, a link that holds over 128 datagrams takes no more. The memory of deliveries asks likewise before it grows, and a packet that cannot be remembered is dropped.
   Spare frames are freed every second.
 - **Given up on paper.** Catching the exception would leave a link's state half changed. A reserve that `new` falls back on would take its room from routers that fit their limit today.
-- **Tests.** `tests/e2e/test_short_of_memory.py`, where 0.9.0 aborts in both, and `TheMemoryOfFramesThatWereReadAheadIsFreedThoughVoiceGoesOn`.
+- **Tests.** `tests/e2e/process/test_short_of_memory.py`, where 0.9.0 aborts in both, and `TheMemoryOfFramesThatWereReadAheadIsFreedThoughVoiceGoesOn`.
 - **Cost.** Two system calls for each 2 MiB.
 - **A listing aborted it too,** as a sweep of limits showed: 150,000 prefixes with 12 MiB to spare. The request's own exception is caught; by reading, freeing half-built JSON then fails to allocate. The router now asks for the room first, and refuses: `test_a_listing_that_has_no_room_is_refused`.
 - **Route changes queued without a bound,** by an independent model-run review, if they came faster than they were laid out. Behind two million, only each prefix's last change is now kept: `RoutesThatFlapFasterThanTheyAreLaidOutLeaveABoundedBacklog`.

@@ -9,6 +9,6 @@
 **Fix.** The snapshot counts prefixes where they lie, and copies only the parts that will be shown. glibc's thresholds are fixed at 1 and 2
 MiB, and a long reply is followed by a trim.
 
-**Test.** `tests/e2e/test_listing_memory.py`. Sixteen commands on a million prefixes now leave 36 MiB at 36.
+**Test.** `tests/e2e/process/test_listing_memory.py`. Sixteen commands on a million prefixes now leave 36 MiB at 36.
 
 **Cost.** Counting reads each prefix's length on the control thread, in place of copying it.

@@ -12,7 +12,7 @@ what was then destroyed. The exit waited for every handler.
 **Fix.** One thread, made at the start, serves all who ask with one more reload. Only 16 clients wait long for the disk, and any more for 1
 s. Probes are told of the stop. Once the router has left the network, a timer ends the process after 0.5 s, whatever is stuck.
 
-**Test.** `tests/e2e/test_stopping.py`; the stop behind queued reloads also runs under the sanitizers.
+**Test.** `tests/e2e/process/test_stopping.py`; the stop behind queued reloads also runs under the sanitizers.
 
 **Cost.** A reloader thread from the start, and a planner in every upgraded router. A stop that the timer ends may lose its last log lines.
 

@@ -294,7 +294,7 @@ Copying over an advertisement has a cost. A part that once listed many prefixes 
 
 What remains is the heap's extent, which the largest failure so far sets. A region of its own for all paths and groups, copied whole from time to time, would end that. We did not build it: groups are freed by workers, so it needs counted generations, for under 0.5% of a router.
 
-`tests/e2e/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
+`tests/e2e/process/test_memory.py` puts a router through reloads, new sessions and stalls, and waits for it to come back to within 40 KiB of its size.
 0.2.0 stays 112 KiB larger.
 
 ## After links began to keep what they send

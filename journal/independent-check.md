@@ -180,7 +180,7 @@ Seed 6171 was not run, as the judge left 14 of its 34 pairs undecided after 0.7 
 
 ### Six networks on eight cores
 
-`tests/e2e/test_wire.py` runs six networks at once. Confined to eight cores it **failed**, on 0.5.0 and on 0.4.0 alike: workers waited up to 2 s for a core, so packets were late and recovery broke in one or two networks.
+`tests/e2e/promises/test_wire.py` runs six networks at once. Confined to eight cores it **failed**, on 0.5.0 and on 0.4.0 alike: workers waited up to 2 s for a core, so packets were late and recovery broke in one or two networks.
 On 0.4.0 the judge also faulted 27 exact paths. The three that it printed followed their IDs. They had waited at their ingress while the nearer of their prefix's two owners was paused, and so were stamped for the other. The judge goes by the nearest owner at the time of sending.
 
 ### The soak's rule for memory

@@ -2,7 +2,7 @@
 
 **The problem.** Drawn schedules passed while networks of three routers lost most of their traffic for good. They have no surge of one pair, no rates stated on some links only, and no prefix with two owners.
 
-**The design.** `tests/sim/drawn_stories.cpp` draws two or three ways with unequal rates, and up to four faults or surges. A story is kept if a calculation on its final state finds room at 80% load. From 5 s after the last step, at most 0.1% may be lost.
+**The design.** `tests/sim/load/drawn_stories.cpp` draws two or three ways with unequal rates, and up to four faults or surges. A story is kept if a calculation on its final state finds room at 80% load. From 5 s after the last step, at most 0.1% may be lost.
 A twin network that starts in the final state was the other choice of judge. It shares the routers' faults, and cannot know what a link used to carry.
 
 Of the first 400 stories, 27 failed on 0.9.0. Now 5 do. Of 600 fresh ones, 40 failed before and 12 do now. Four of those 12 had passed: seeds 2180, 2316, 2340 and 2382 lose 0.1 to 1.6%. These runs judged 10 s each.

@@ -622,8 +622,8 @@ the `Coverage` tests have the checker's separate search confirm every impossible
 ## Under faults
 
 The [simulator](../docs/testing.md#the-simulator) runs the protocol's own code through random fault schedules and the same checker,
-and shows that planted bugs are caught. The scenarios below run on real processes. `tests/e2e/test_faults.py`
-runs each small one once. `tests/e2e/test_daemon.py` and `test_reload.py` cover rewired ports, moving prefixes,
+and shows that planted bugs are caught. The scenarios below run on real processes. `tests/e2e/promises/test_faults.py`
+runs each small one once. `tests/e2e/process/test_daemon.py` and `test_reload.py` cover rewired ports, moving prefixes,
 duplicate ids and bad state folders.
 
 ```sh
@@ -655,7 +655,7 @@ The last row had all 32 cores to itself. Five runs of it with 0.3.0 on 20 crowde
 
 **Overload.** `bench/faults/overload.py` offered a hub 2.6 million full-size packets a second for 4 s. In six runs it carried 0.55
 to 0.67 million, so the load was 3.9 to 4.7 times too much. (0.5.0, in turn with three of them, carried 0.58 to 0.72.) The rest was dropped at the hub's socket. No link was withdrawn or costed out,
-no router grew beyond 2 MiB, and recovery held. `tests/e2e/test_faults.py` does the same to a hub that it slows down.
+no router grew beyond 2 MiB, and recovery held. `tests/e2e/promises/test_faults.py` does the same to a hub that it slows down.
 
 ## For half an hour
 

@@ -31,7 +31,7 @@ It then came before prices had had their turn, and moved traffic to a way that w
 And under long timers a cut link was taken for shrunk, so a link must now have delivered something. Only a queue behind the link's own pace counts, since a busy host has others.
 With traffic both ways, the link was often graded lossy first, and came back after 3 s. That grade now brings the verdict with it.
 
-**Tests.** `WatchedLink.*` and `tests/e2e/test_shrunken_links.py`.
+**Tests.** `WatchedLink.*` and `tests/e2e/links/test_shrunken_links.py`.
 
 **Cost.** The link is kept full of padding for up to 10 minutes, and is left in both directions. Where the way round is smaller still, more is lost than before, for the 1.1 to 1.5 s until the link returns, and again at each ever rarer retry.
 

@@ -1,6 +1,6 @@
 add_library(forward_workload STATIC workload.cpp)
 target_include_directories(forward_workload PUBLIC ${PROJECT_SOURCE_DIR}/bench)
-target_link_libraries(forward_workload PUBLIC plantain_runtime)
+target_link_libraries(forward_workload PUBLIC plantain_worker)
 
 add_executable(forward-load load.cpp)
 target_link_libraries(forward-load PRIVATE forward_workload nlohmann_json::nlohmann_json)

@@ -14,7 +14,7 @@
 #include "common/base/thread_priority.hpp"
 #include "core/forward/ip_packet.hpp"
 #include "forward/workload.hpp"
-#include "runtime/udp_socket.hpp"
+#include "runtime/udp/udp_socket.hpp"
 
 namespace plantain {
 namespace {

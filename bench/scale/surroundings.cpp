@@ -4,10 +4,10 @@
 
 #include <utility>
 
-#include "daemon/shell/link_sockets.hpp"
-#include "daemon/shell/udp_control_underlay.hpp"
-#include "runtime/data_plane.hpp"
-#include "runtime/socket_group.hpp"
+#include "daemon/ports/link_sockets.hpp"
+#include "daemon/ports/udp_control_underlay.hpp"
+#include "runtime/udp/socket_group.hpp"
+#include "runtime/worker/data_plane.hpp"
 
 namespace plantain {
 

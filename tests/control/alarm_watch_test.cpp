@@ -1,5 +1,5 @@
 // Rule L4.
-#include "core/control/alarm_watch.hpp"
+#include "core/control/topology/alarm_watch.hpp"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>

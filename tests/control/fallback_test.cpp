@@ -5,8 +5,8 @@
 #include <numeric>
 #include <set>
 
-#include "core/control/failure_list.hpp"
-#include "core/control/route_keeper.hpp"
+#include "core/control/topology/failure_list.hpp"
+#include "core/control/topology/route_keeper.hpp"
 #include "core/forward/next_hop.hpp"
 #include "routing/small_graphs.hpp"
 

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "control/numbered_prefixes.hpp"
-#include "core/control/graph_builder.hpp"
+#include "core/control/topology/graph_builder.hpp"
 #include "core/linkstate/urgency.hpp"
 
 namespace plantain {

@@ -1,4 +1,4 @@
-#include "core/control/graph_builder.hpp"
+#include "core/control/topology/graph_builder.hpp"
 
 #include <gtest/gtest.h>
 

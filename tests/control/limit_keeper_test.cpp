@@ -1,4 +1,4 @@
-#include "core/control/limit_keeper.hpp"
+#include "core/control/topology/limit_keeper.hpp"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "control/fake_network.hpp"
-#include "core/control/graph_builder.hpp"
+#include "core/control/topology/graph_builder.hpp"
 #include "core/forward/path_table.hpp"
 #include "core/wire/features.hpp"
 #include "core/wire/port_labels.hpp"

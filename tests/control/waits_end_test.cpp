@@ -3,7 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "control/numbered_prefixes.hpp"
-#include "core/control/prefix_keeper.hpp"
+#include "core/control/prefixes/prefix_keeper.hpp"
 #include "core/wire/features.hpp"
 
 namespace plantain {

@@ -2,10 +2,10 @@
 
 #include <thread>
 
-#include "daemon/shell/convergence.hpp"
-#include "daemon/shell/event_log.hpp"
-#include "daemon/shell/inbox.hpp"
-#include "daemon/shell/unanswered_ports.hpp"
+#include "daemon/ports/unanswered_ports.hpp"
+#include "daemon/process/inbox.hpp"
+#include "daemon/status/convergence.hpp"
+#include "daemon/status/event_log.hpp"
 
 namespace plantain {
 namespace {

@@ -1,4 +1,4 @@
-#include "daemon/shell/control_port.hpp"
+#include "daemon/ports/control_port.hpp"
 
 #include <gtest/gtest.h>
 #include <poll.h>

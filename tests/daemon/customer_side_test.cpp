@@ -1,4 +1,4 @@
-#include "daemon/shell/customer_side.hpp"
+#include "daemon/host/customer_side.hpp"
 
 #include <gtest/gtest.h>
 #include <pthread.h>

@@ -1,4 +1,4 @@
-#include "daemon/shell/link_sockets.hpp"
+#include "daemon/ports/link_sockets.hpp"
 
 #include "daemon/linked_sockets.hpp"
 

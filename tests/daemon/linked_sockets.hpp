@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 
-#include "daemon/shell/link_sockets.hpp"
-#include "daemon/shell/udp_control_underlay.hpp"
+#include "daemon/ports/link_sockets.hpp"
+#include "daemon/ports/udp_control_underlay.hpp"
 
 namespace plantain {
 

@@ -1,4 +1,4 @@
-#include "daemon/shell/logging.hpp"
+#include "daemon/process/logging.hpp"
 
 #include <gtest/gtest.h>
 

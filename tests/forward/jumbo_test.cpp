@@ -4,7 +4,7 @@
 
 #include "core/forward/edge_policy.hpp"
 #include "core/forward/icmp.hpp"
-#include "core/link/bundler.hpp"
+#include "core/link/arq/bundler.hpp"
 #include "core/wire/capabilities.hpp"
 #include "forward/wired_routers.hpp"
 

@@ -4,7 +4,7 @@
 
 #include "core/wire/datagram.hpp"
 #include "runtime/loopback.hpp"
-#include "runtime/udp_underlay.hpp"
+#include "runtime/udp/udp_underlay.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace plantain {

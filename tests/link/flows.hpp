@@ -5,7 +5,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "core/link/link_constants.hpp"
+#include "core/link/base/link_constants.hpp"
 #include "link/two_ends.hpp"
 
 namespace plantain {

@@ -1,4 +1,4 @@
-#include "core/link/pie.hpp"
+#include "core/link/queue/pie.hpp"
 
 #include <gtest/gtest.h>
 

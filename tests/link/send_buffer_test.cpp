@@ -1,4 +1,4 @@
-#include "core/link/send_buffer.hpp"
+#include "core/link/arq/send_buffer.hpp"
 
 #include <gtest/gtest.h>
 

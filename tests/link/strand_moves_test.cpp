@@ -1,4 +1,4 @@
-#include "core/link/strand_moves.hpp"
+#include "core/link/arq/strand_moves.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // What a neighbour that holds the key can claim.
 #include <gtest/gtest.h>
 
-#include "core/link/reassembler.hpp"
+#include "core/link/arq/reassembler.hpp"
 #include "core/wire/link_report.hpp"
 
 namespace plantain {

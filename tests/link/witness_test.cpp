@@ -1,5 +1,5 @@
 // A quiet link is proved cut by a way round, and nothing else is (rule L11).
-#include "core/link/witness.hpp"
+#include "core/link/health/witness.hpp"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>

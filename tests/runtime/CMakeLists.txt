@@ -1,1 +1,1 @@
-plantain_tests(runtime plantain_runtime plantain_lab_daemon)
+plantain_tests(runtime plantain_worker plantain_fib plantain_lab_daemon)

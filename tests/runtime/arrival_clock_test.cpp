@@ -1,4 +1,4 @@
-#include "runtime/arrival_clock.hpp"
+#include "runtime/udp/arrival_clock.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "runtime/backlog_watch.hpp"
+#include "runtime/worker/backlog_watch.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "runtime/batch_pacer.hpp"
+#include "runtime/worker/batch_pacer.hpp"
 
 #include <gtest/gtest.h>
 #include <sched.h>

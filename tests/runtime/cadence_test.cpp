@@ -1,4 +1,4 @@
-#include "runtime/cadence.hpp"
+#include "runtime/worker/cadence.hpp"
 
 #include <gtest/gtest.h>
 

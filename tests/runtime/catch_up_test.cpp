@@ -1,4 +1,4 @@
-#include "runtime/catch_up.hpp"
+#include "runtime/worker/catch_up.hpp"
 
 #include <gtest/gtest.h>
 

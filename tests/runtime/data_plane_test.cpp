@@ -1,4 +1,4 @@
-#include "runtime/data_plane.hpp"
+#include "runtime/worker/data_plane.hpp"
 
 #include <gmock/gmock.h>
 
@@ -11,7 +11,7 @@
 #include "lab/daemon/lab_wiring.hpp"
 #include "lab/emulation/conditions_file.hpp"
 #include "runtime/loopback.hpp"
-#include "runtime/socket_group.hpp"
+#include "runtime/udp/socket_group.hpp"
 #include "support/scratch_folder.hpp"
 #include "support/static_network.hpp"
 

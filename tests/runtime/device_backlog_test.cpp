@@ -1,11 +1,11 @@
-#include "runtime/device_backlog.hpp"
+#include "runtime/tun/device_backlog.hpp"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 #include <random>
 
-#include "runtime/socket_group.hpp"
+#include "runtime/udp/socket_group.hpp"
 
 namespace plantain {
 namespace {

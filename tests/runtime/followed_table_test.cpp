@@ -1,11 +1,11 @@
-#include "runtime/followed_table.hpp"
+#include "runtime/fib/followed_table.hpp"
 
 #include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 
 #include <cstdio>
 
-#include "runtime/capture.hpp"
+#include "runtime/fib/capture.hpp"
 #include "runtime/loopback.hpp"
 
 namespace plantain {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "runtime/installed_table.hpp"
-#include "runtime/kernel_settings.hpp"
+#include "runtime/base/kernel_settings.hpp"
+#include "runtime/fib/installed_table.hpp"
 #include "runtime/loopback.hpp"
 
 namespace plantain {

@@ -1,4 +1,4 @@
-#include "runtime/idle_policy.hpp"
+#include "runtime/worker/idle_policy.hpp"
 
 #include <gtest/gtest.h>
 #include <sched.h>

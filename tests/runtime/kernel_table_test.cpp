@@ -1,4 +1,4 @@
-#include "runtime/kernel_table.hpp"
+#include "runtime/fib/kernel_table.hpp"
 
 #include <gmock/gmock.h>
 

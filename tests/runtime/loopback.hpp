@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "core/forward/forwarder.hpp"
-#include "runtime/udp_socket.hpp"
+#include "runtime/udp/udp_socket.hpp"
 #include "support/ip_packets.hpp"
 
 namespace plantain {

@@ -1,4 +1,4 @@
-#include "runtime/overlay_table.hpp"
+#include "runtime/fib/overlay_table.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
 // Rule L9: how a worker that is short of CPU shares it, and what it tells the control thread.
 #include <gtest/gtest.h>
 
-#include "runtime/fair_turns.hpp"
-#include "runtime/intake_gate.hpp"
-#include "runtime/worker_lateness.hpp"
+#include "runtime/worker/fair_turns.hpp"
+#include "runtime/worker/intake_gate.hpp"
+#include "runtime/worker/worker_lateness.hpp"
 
 namespace plantain {
 namespace {

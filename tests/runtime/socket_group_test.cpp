@@ -1,4 +1,4 @@
-#include "runtime/socket_group.hpp"
+#include "runtime/udp/socket_group.hpp"
 
 #include <gmock/gmock.h>
 

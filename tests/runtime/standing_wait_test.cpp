@@ -1,4 +1,4 @@
-#include "runtime/standing_wait.hpp"
+#include "runtime/worker/standing_wait.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "runtime/tun_queue.hpp"
+#include "runtime/tun/tun_queue.hpp"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "runtime/loopback.hpp"
-#include "runtime/tun_device.hpp"
+#include "runtime/tun/tun_device.hpp"
 #include "support/resident_bytes.hpp"
 #include "support/static_network.hpp"
 

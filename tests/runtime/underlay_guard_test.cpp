@@ -1,4 +1,4 @@
-#include "runtime/underlay_guard.hpp"
+#include "runtime/tun/underlay_guard.hpp"
 
 #include <gtest/gtest.h>
 #include <netinet/in.h>

@@ -3,7 +3,7 @@
 #include <fstream>
 
 #include "runtime/loopback.hpp"
-#include "runtime/underlay_sender.hpp"
+#include "runtime/udp/underlay_sender.hpp"
 
 namespace plantain {
 namespace {

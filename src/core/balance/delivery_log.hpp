@@ -5,7 +5,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "core/balance/link_reading.hpp"
-#include "core/link/link_constants.hpp"
+#include "core/link/base/link_constants.hpp"
 
 namespace plantain {
 

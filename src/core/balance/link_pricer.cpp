@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "core/balance/price_scale.hpp"
-#include "core/link/link_constants.hpp"
+#include "core/link/base/link_constants.hpp"
 
 namespace plantain {
 namespace {

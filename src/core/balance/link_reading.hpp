@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/base/time.hpp"
-#include "core/link/link_figures.hpp"
+#include "core/link/base/link_figures.hpp"
 
 namespace plantain {
 

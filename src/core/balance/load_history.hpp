@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "core/balance/link_reading.hpp"
-#include "core/link/link_constants.hpp"
+#include "core/link/base/link_constants.hpp"
 
 namespace plantain {
 

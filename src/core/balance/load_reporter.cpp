@@ -1,6 +1,6 @@
 #include "core/balance/load_reporter.hpp"
 
-#include "core/link/stated_pace.hpp"
+#include "core/link/rate/stated_pace.hpp"
 
 namespace plantain {
 

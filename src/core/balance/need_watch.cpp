@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "core/balance/overrun_watch.hpp"
-#include "core/link/link_constants.hpp"
+#include "core/link/base/link_constants.hpp"
 
 namespace plantain {
 namespace {

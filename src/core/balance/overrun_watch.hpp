@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "core/balance/delivery_log.hpp"
-#include "core/link/link_terms.hpp"
+#include "core/link/base/link_terms.hpp"
 #include "core/wire/overrun_report.hpp"
 
 namespace plantain {

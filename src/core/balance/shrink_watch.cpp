@@ -6,8 +6,8 @@
 
 #include "common/base/invariant.hpp"
 #include "core/balance/overrun_watch.hpp"
-#include "core/link/rate_controller.hpp"
-#include "core/link/rate_probe.hpp"
+#include "core/link/rate/rate_controller.hpp"
+#include "core/link/rate/rate_probe.hpp"
 
 namespace plantain {
 namespace {

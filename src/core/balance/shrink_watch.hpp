@@ -8,7 +8,7 @@
 #include "common/base/decaying_penalty.hpp"
 #include "core/balance/delivery_log.hpp"
 #include "core/balance/ways_round.hpp"
-#include "core/link/link_terms.hpp"
+#include "core/link/base/link_terms.hpp"
 #include "core/linkstate/link_advice.hpp"
 
 namespace plantain {

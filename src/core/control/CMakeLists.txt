@@ -1,1 +1,1 @@
-plantain_library(control plantain_linkstate plantain_policy plantain_forward)
+plantain_library(control plantain_control_topology plantain_control_steering)

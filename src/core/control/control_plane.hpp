@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "core/forward/forwarding_table.hpp"
-#include "core/link/link_figures.hpp"
-#include "core/link/link_verdict.hpp"
+#include "core/link/base/link_figures.hpp"
+#include "core/link/base/link_verdict.hpp"
 #include "core/linkstate/port_report.hpp"
 #include "core/linkstate/prefix_set.hpp"
 #include "core/linkstate/settings.hpp"

@@ -10,7 +10,7 @@
 #include "core/forward/counters.hpp"
 #include "core/forward/forwarding_table.hpp"
 #include "core/forward/next_hop.hpp"
-#include "core/link/link_context.hpp"
+#include "core/link/queue/link_context.hpp"
 
 namespace plantain {
 

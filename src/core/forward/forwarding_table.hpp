@@ -7,7 +7,7 @@
 #include "common/base/ids.hpp"
 #include "core/forward/failed_links.hpp"
 #include "core/forward/packet_limits.hpp"
-#include "core/link/link_terms.hpp"
+#include "core/link/base/link_terms.hpp"
 #include "core/routing/edge_costs.hpp"
 
 namespace plantain {

@@ -8,7 +8,7 @@
 
 #include <map>
 
-#include "core/link/inbound_stream.hpp"
+#include "core/link/arq/inbound_stream.hpp"
 
 namespace plantain {
 

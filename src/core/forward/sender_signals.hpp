@@ -6,7 +6,7 @@
 
 #include "common/base/time.hpp"
 #include "core/forward/ecn.hpp"
-#include "core/link/minorities.hpp"
+#include "core/link/queue/minorities.hpp"
 
 namespace plantain {
 

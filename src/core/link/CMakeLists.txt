@@ -1,1 +1,1 @@
-plantain_library(link plantain_wire PkgConfig::absl)
+plantain_library(link plantain_link_health plantain_link_queue)

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "core/link/sealed_burst.hpp"
+#include "core/link/arq/sealed_burst.hpp"
 
 namespace plantain {
 namespace {

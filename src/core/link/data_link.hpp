@@ -3,16 +3,16 @@
 // the wire.
 #pragma once
 
-#include "core/link/ecn_watch.hpp"
-#include "core/link/grant.hpp"
-#include "core/link/inbound_stream.hpp"
-#include "core/link/link_keys.hpp"
-#include "core/link/link_monitor.hpp"
-#include "core/link/link_queues.hpp"
-#include "core/link/link_rest.hpp"
-#include "core/link/overload_watch.hpp"
-#include "core/link/rate_probe.hpp"
-#include "core/link/witness.hpp"
+#include "core/link/arq/inbound_stream.hpp"
+#include "core/link/base/link_keys.hpp"
+#include "core/link/health/ecn_watch.hpp"
+#include "core/link/health/link_monitor.hpp"
+#include "core/link/health/link_rest.hpp"
+#include "core/link/health/witness.hpp"
+#include "core/link/queue/grant.hpp"
+#include "core/link/queue/link_queues.hpp"
+#include "core/link/queue/overload_watch.hpp"
+#include "core/link/rate/rate_probe.hpp"
 #include "core/wire/replay_window.hpp"
 
 namespace plantain {

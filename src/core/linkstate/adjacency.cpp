@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/link/pacer.hpp"
+#include "core/link/rate/pacer.hpp"
 #include "core/linkstate/crowded_beats.hpp"
 #include "core/wire/capabilities.hpp"
 

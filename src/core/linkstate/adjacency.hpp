@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/link/link_terms.hpp"
+#include "core/link/base/link_terms.hpp"
 #include "core/linkstate/advert_pieces.hpp"
 #include "core/linkstate/database.hpp"
 #include "core/linkstate/flooder.hpp"

@@ -1,7 +1,7 @@
 // What load says of a link (rules B6 and B7).
 #pragma once
 
-#include "core/link/link_terms.hpp"
+#include "core/link/base/link_terms.hpp"
 #include "core/wire/advert.hpp"
 
 namespace plantain {

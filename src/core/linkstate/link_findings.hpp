@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "core/link/link_constants.hpp"
-#include "core/link/link_verdict.hpp"
+#include "core/link/base/link_constants.hpp"
+#include "core/link/base/link_verdict.hpp"
 #include "core/wire/advert.hpp"
 
 namespace plantain {

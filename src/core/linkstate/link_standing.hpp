@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/base/decaying_penalty.hpp"
-#include "core/link/link_verdict.hpp"
+#include "core/link/base/link_verdict.hpp"
 #include "core/linkstate/link_advice.hpp"
 
 namespace plantain {

@@ -3,7 +3,7 @@
 // in LinkSession::Shared whether the link is idle, and this says there whether they may rely on it.
 #pragma once
 
-#include "core/link/link_constants.hpp"
+#include "core/link/base/link_constants.hpp"
 #include "core/wire/link_session.hpp"
 
 namespace plantain {

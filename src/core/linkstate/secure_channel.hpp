@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "core/link/link_keys.hpp"
+#include "core/link/base/link_keys.hpp"
 #include "core/linkstate/events.hpp"
 #include "core/linkstate/key_agreement.hpp"
 #include "core/wire/replay_window.hpp"

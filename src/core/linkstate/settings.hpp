@@ -10,7 +10,7 @@
 #include "common/base/ip.hpp"
 #include "common/base/time.hpp"
 #include "core/forward/class_settings.hpp"
-#include "core/link/link_terms.hpp"
+#include "core/link/base/link_terms.hpp"
 #include "core/linkstate/prefix_set.hpp"
 #include "core/wire/hello.hpp"
 

@@ -5,7 +5,7 @@
 
 #include "common/base/bytes.hpp"
 #include "common/base/time.hpp"
-#include "core/link/link_figures.hpp"
+#include "core/link/base/link_figures.hpp"
 #include "core/linkstate/events.hpp"
 #include "core/wire/datagram.hpp"
 

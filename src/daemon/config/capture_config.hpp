@@ -3,7 +3,7 @@
 
 #include "common/input/toml.hpp"
 #include "common/input/toml_editor.hpp"
-#include "runtime/capture_settings.hpp"
+#include "runtime/base/capture_settings.hpp"
 
 namespace plantain {
 

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "common/input/toml.hpp"
-#include "runtime/kernel_settings.hpp"
+#include "runtime/base/kernel_settings.hpp"
 
 namespace plantain {
 

@@ -13,9 +13,9 @@
 #include "core/paths/path_keeper.hpp"
 #include "daemon/config/igp_config.hpp"
 #include "daemon/config/lab_config.hpp"
-#include "runtime/capture_settings.hpp"
-#include "runtime/kernel_settings.hpp"
-#include "runtime/settings.hpp"
+#include "runtime/base/capture_settings.hpp"
+#include "runtime/base/kernel_settings.hpp"
+#include "runtime/base/settings.hpp"
 
 namespace plantain {
 

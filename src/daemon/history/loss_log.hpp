@@ -10,7 +10,7 @@
 #include <variant>
 
 #include "common/base/time.hpp"
-#include "runtime/io_counters.hpp"
+#include "runtime/base/io_counters.hpp"
 
 namespace plantain {
 

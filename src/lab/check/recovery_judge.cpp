@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "core/link/bundler.hpp"
+#include "core/link/arq/bundler.hpp"
 #include "lab/check/wording.hpp"
 
 namespace plantain {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "core/link/bundler.hpp"
+#include "core/link/arq/bundler.hpp"
 #include "lab/check/connectivity.hpp"
 #include "lab/scenario/network_state.hpp"
 

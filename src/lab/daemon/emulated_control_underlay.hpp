@@ -1,7 +1,7 @@
 // The lab's emulated links, applied to what the control thread sends.
 #pragma once
 
-#include "daemon/shell/control_underlay.hpp"
+#include "daemon/ports/control_underlay.hpp"
 #include "lab/emulation/conditions_file.hpp"
 #include "lab/emulation/delay_line.hpp"
 

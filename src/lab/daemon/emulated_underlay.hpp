@@ -3,7 +3,7 @@
 
 #include "lab/emulation/conditions_file.hpp"
 #include "lab/emulation/delay_line.hpp"
-#include "runtime/underlay.hpp"
+#include "runtime/udp/underlay.hpp"
 
 namespace plantain {
 

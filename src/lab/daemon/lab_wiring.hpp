@@ -1,7 +1,7 @@
 #pragma once
 
 #include "daemon/config/lab_config.hpp"
-#include "daemon/shell/wiring.hpp"
+#include "daemon/router/wiring.hpp"
 
 namespace plantain {
 

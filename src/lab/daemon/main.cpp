@@ -1,4 +1,4 @@
-#include "daemon/shell/daemon.hpp"
+#include "daemon/main/daemon.hpp"
 #include "lab/daemon/lab_wiring.hpp"
 
 int main(int argc, char** argv) {

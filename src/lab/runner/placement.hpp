@@ -6,7 +6,7 @@
 
 #include "common/base/ip.hpp"
 #include "lab/runner/host_assignment.hpp"
-#include "runtime/udp_socket.hpp"
+#include "runtime/udp/udp_socket.hpp"
 
 namespace plantain {
 

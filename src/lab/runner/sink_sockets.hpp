@@ -10,7 +10,7 @@
 #include "core/forward/ip_packet.hpp"
 #include "lab/runner/interruption.hpp"
 #include "lab/runner/placement.hpp"
-#include "runtime/udp_socket.hpp"
+#include "runtime/udp/udp_socket.hpp"
 
 namespace plantain {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "lab/sim/draws.hpp"
-#include "runtime/socket_count.hpp"
+#include "runtime/base/socket_count.hpp"
 
 namespace plantain::sim {
 

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "lab/emulation/random.hpp"
-#include "runtime/socket_count.hpp"
+#include "runtime/base/socket_count.hpp"
 
 namespace plantain::sim {
 namespace {

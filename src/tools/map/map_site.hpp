@@ -6,7 +6,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "common/base/time.hpp"
-#include "daemon/shell/http_server.hpp"
+#include "daemon/process/http_server.hpp"
 
 namespace plantain {
 

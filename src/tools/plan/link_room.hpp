@@ -1,7 +1,7 @@
 // What headers and pacing leave of a link for customers' packets.
 #pragma once
 
-#include "core/link/stated_pace.hpp"
+#include "core/link/rate/stated_pace.hpp"
 #include "core/paths/held_path.hpp"
 #include "core/wire/data_record.hpp"
 #include "core/wire/datagram.hpp"

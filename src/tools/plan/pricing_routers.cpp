@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "core/link/stated_pace.hpp"
+#include "core/link/rate/stated_pace.hpp"
 
 namespace plantain {
 

@@ -11,8 +11,8 @@
 #include "core/forward/class_settings.hpp"
 #include "core/forward/edge_policy.hpp"
 #include "daemon/config/igp_config.hpp"
-#include "runtime/capture_settings.hpp"
-#include "runtime/kernel_settings.hpp"
+#include "runtime/base/capture_settings.hpp"
+#include "runtime/base/kernel_settings.hpp"
 #include "tools/provision/given_settings.hpp"
 #include "tools/topology/topology.hpp"
 

@@ -1,0 +1,1 @@
+plantain_library(control_prefixes plantain_linkstate plantain_balance)

@@ -1,0 +1,1 @@
+plantain_library(control_steering plantain_control_prefixes plantain_policy)

@@ -1,0 +1,1 @@
+plantain_library(control_topology plantain_linkstate plantain_paths)

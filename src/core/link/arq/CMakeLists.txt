@@ -1,0 +1,1 @@
+plantain_library(link_arq plantain_link_base PkgConfig::absl)

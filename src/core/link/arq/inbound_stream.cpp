@@ -1,0 +1,37 @@
+#include "core/link/arq/inbound_stream.hpp"
+
+#include <algorithm>
+
+namespace plantain {
+
+// The kernel says when its socket dropped, but not what. So the socket answers for all that went missing
+// between the two arrivals around a drop, and the link for the rest.
+void InboundStream::note_overtaken(std::uint64_t last) {
+  const std::uint64_t known = std::max(arrivals_.highest(), overtaken_);
+  if (last <= known) return;
+  if (socket_dropped_ >= last_advance_) dropped_here_ += last - known;
+  if (!are_repairs_told_) suspected_.note_missing({known + 1, last});
+  overtaken_ = last;
+}
+
+void InboundStream::note_copy(std::uint64_t counter, Transmission transmission, bool is_accepted) {
+  if (!are_repairs_told_) return suspected_.note_refused(counter);
+  if (transmission == Transmission::kRepair) return needless_.note_repair(counter, is_accepted);
+  needless_.note_refused_first(counter);
+}
+
+void InboundStream::note_poll(const Poll& poll, Instant now) {
+  const std::uint64_t highest = arrivals_.highest();
+  if (const auto ahead = static_cast<std::int32_t>(poll.last_sent.value_or(highest) - highest); ahead > 0)
+    note_overtaken(highest + ahead);
+  ++answer_.polls_heard;
+  if (poll.stamp > answer_.poll.stamp) {
+    if (socket_dropped_ >= last_poll_) dropped_here_ += poll.number - answer_.poll.number - 1;
+    answer_.poll = poll;
+    last_advance_ = last_poll_ = now;
+  }
+  is_polled_ = true;
+  report_due_ = now;
+}
+
+}  // namespace plantain

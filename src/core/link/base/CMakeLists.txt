@@ -1,0 +1,1 @@
+plantain_library(link_base plantain_wire)

@@ -1,0 +1,1 @@
+plantain_library(link_health plantain_link_rate)

@@ -1,0 +1,1 @@
+plantain_library(link_queue plantain_link_rate)

@@ -1,0 +1,1 @@
+plantain_library(link_rate plantain_link_arq)

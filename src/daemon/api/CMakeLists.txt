@@ -1,0 +1,1 @@
+plantain_library(api plantain_router)

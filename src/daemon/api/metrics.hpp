@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "daemon/status/snapshots.hpp"
+
+namespace plantain {
+
+// In Prometheus's text format, version 0.0.4.
+std::string metrics_text(const HealthSnapshot& health);
+
+}  // namespace plantain

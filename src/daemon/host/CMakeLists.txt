@@ -1,0 +1,1 @@
+plantain_library(host plantain_config plantain_control plantain_fib plantain_process plantain_tun)

@@ -1,0 +1,18 @@
+// How the tables of [kernel] stand, for `show status` and the metrics.
+#pragma once
+
+#include <cstddef>
+
+#include "runtime/base/kernel_settings.hpp"
+
+namespace plantain {
+
+struct KernelStatus {
+  KernelSettings tables;
+  std::size_t installed_routes = 0;
+  std::size_t refused_routes = 0;
+  std::size_t followed_routes = 0;
+  bool is_behind = false;  // Routes have yet to be installed, or read for the first time.
+};
+
+}  // namespace plantain

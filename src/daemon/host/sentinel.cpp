@@ -1,0 +1,137 @@
+#include "daemon/host/sentinel.hpp"
+
+#include <net/if.h>
+#include <poll.h>
+#include <spawn.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+
+#include "runtime/fib/route_writer.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr std::chrono::milliseconds kSignInterval = 100ms;
+constexpr Duration kRestartDelay = 1s;
+constexpr Duration kLongestExit = 1s;
+constexpr Duration kExitPollInterval = 5ms;
+
+struct SignOfLife {
+  Sentinel::Order order;
+  std::int64_t device = 0;
+  std::array<char, IF_NAMESIZE> device_name{};
+};
+
+// A device that the router made goes with it, and its successor's has another index.
+bool is_device_open(const SignOfLife& last) {
+  std::optional<KernelInterface> device = kernel_interface(static_cast<int>(last.device));
+  if (!device && last.device != 0) device = kernel_interface(last.device_name.data());
+  return device && device->has_carrier;
+}
+
+bool hears_router_within(std::chrono::milliseconds time) {
+  pollfd router{STDIN_FILENO, POLLIN};
+  return ::poll(&router, 1, static_cast<int>(time.count())) > 0;
+}
+
+void remove_routes(const SignOfLife& last, const std::function<bool()>& is_called_off) {
+  for (const std::uint32_t table : {last.order.installed, last.order.bypass}) {
+    if (table != 0) remove_routers_routes_by(static_cast<int>(last.device), table, is_called_off);
+  }
+}
+
+// Silence is counted in short waits, so a pause of the whole host is only one of them.
+SignOfLife watch_until_router_ends() {
+  SignOfLife last;
+  for (Duration silence{};;) {
+    if (hears_router_within(kSignInterval)) {
+      if (::recv(STDIN_FILENO, &last, sizeof last, 0) <= 0) return last;
+      silence = {};
+    } else if (silence < last.order.patience && (silence += kSignInterval) >= last.order.patience) {
+      remove_routes(last, [] { return hears_router_within(0ms); });
+      ::send(STDIN_FILENO, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+    }
+  }
+}
+
+}  // namespace
+
+// The router may close the device after the socket. If that stays open, the routes are its successor's.
+int run_sentinel() try {
+  ::prctl(PR_SET_NAME, kSentinelName.data());
+  const SignOfLife last = watch_until_router_ends();
+  for (Duration waited{}; waited < kLongestExit && is_device_open(last); waited += kExitPollInterval)
+    std::this_thread::sleep_for(kExitPollInterval);
+  const auto has_successor = [&] { return is_device_open(last); };
+  remove_routes(last, has_successor);
+  if (last.order.bypass != 0)
+    remove_routers_routes(
+        last.order.bypass, [](const auto&... /*route*/) { return true; }, has_successor);
+  return 0;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s: %s\n", kSentinelName.data(), error.what());
+  return 1;
+}
+
+void Sentinel::guard(const Order& order) {
+  new_order_.put(order);
+  thread_.wake();
+}
+
+void Sentinel::send_sign(const FileDescriptor& socket) const {
+  SignOfLife sign{order_, device_->index()};
+  device_->name().copy(sign.device_name.data(), sign.device_name.size() - 1);
+  ::send(socket.get(), &sign, sizeof sign, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+StepThread::Rest Sentinel::step() {
+  if (const auto news = new_order_.take()) order_ = *news;
+  if (!socket_) start_process();
+  char notice = 0;
+  const ssize_t size = ::recv(socket_.get(), &notice, 1, MSG_DONTWAIT);
+  if (size >= 0) routes_removed_();
+  if (size == 0) {
+    socket_ = {};
+    ::waitpid(process_, nullptr, 0);
+    spdlog::warn("{} has ended; starting it again", kSentinelName);
+    return {Instant::clock::now() + kRestartDelay};
+  }
+  if (size > 0) spdlog::warn("the router stood still, so its routes were removed; putting them back");
+  send_sign(socket_);
+  return {Instant::clock::now() + kSignInterval, socket_.get()};
+}
+
+// Signals that are meant for the router, its group or its service must not end it first.
+void Sentinel::start_process() {
+  const std::string failure = fmt::format("cannot start {}", kSentinelName);
+  std::array<int, 2> ends{};
+  checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), failure);
+  FileDescriptor own(ends[0]);
+  const FileDescriptor far(ends[1]);
+  send_sign(own);
+  posix_spawn_file_actions_t files;
+  ::posix_spawn_file_actions_init(&files);
+  ::posix_spawn_file_actions_adddup2(&files, far.get(), STDIN_FILENO);
+  ::posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  sigset_t all;
+  ::sigfillset(&all);
+  posix_spawnattr_t attributes;
+  ::posix_spawnattr_init(&attributes);
+  ::posix_spawnattr_setsigmask(&attributes, &all);
+  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETPGROUP);
+  std::string name(kSentinelName);
+  const std::array<char*, 2> arguments{name.data()};
+  const int error =
+      ::posix_spawn(&process_, "/proc/self/exe", &files, &attributes, arguments.data(), environ);
+  ::posix_spawn_file_actions_destroy(&files);
+  ::posix_spawnattr_destroy(&attributes);
+  if (error != 0) throw std::system_error(error, std::generic_category(), failure);
+  socket_ = std::move(own);
+}
+
+}  // namespace plantain

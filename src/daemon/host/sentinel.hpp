@@ -1,0 +1,48 @@
+// A process that removes a router's installed routes when the router dies or its whole process stands still.
+// A persistent device keeps them, and FRR, or a host whose firewall was reloaded, would go on using them.
+#pragma once
+
+#include <sys/types.h>
+
+#include "common/base/file_descriptor.hpp"
+#include "daemon/process/step_thread.hpp"
+#include "runtime/tun/tun_device.hpp"
+
+namespace plantain {
+
+// The router's own program is the sentinel when it is run under this name.
+inline constexpr std::string_view kSentinelName = "plantain-watch";
+// Returns an exit code, once the router has gone.
+int run_sentinel();
+
+// The router's side. It starts the process, and starts it again if it ends.
+class Sentinel {
+ public:
+  struct Order {
+    // Tables, or 0 for none.
+    std::uint32_t installed = 0;
+    std::uint32_t bypass = 0;  // It may have more throws than a router has time to remove as it ends.
+    Duration patience{};
+  };
+
+  // `routes_removed` is called on a thread of its own, in a router that has stood still.
+  Sentinel(std::shared_ptr<const TunDevice> device, std::function<void()> routes_removed)
+      : device_(std::move(device)), routes_removed_(std::move(routes_removed)) {}
+
+  void guard(const Order& order);
+
+ private:
+  StepThread::Rest step();
+  void start_process();
+  void send_sign(const FileDescriptor& socket) const;
+
+  const std::shared_ptr<const TunDevice> device_;
+  const std::function<void()> routes_removed_;
+  LatestBox<Order> new_order_;
+  Order order_;
+  FileDescriptor socket_;
+  pid_t process_ = 0;
+  StepThread thread_{"sentinel", {}, [this] { return step(); }};
+};
+
+}  // namespace plantain

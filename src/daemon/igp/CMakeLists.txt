@@ -1,0 +1,1 @@
+plantain_library(daemon_igp plantain_admin plantain_status)

@@ -1,0 +1,176 @@
+#include "daemon/igp/igp_agent.hpp"
+
+#include <net/if.h>
+#include <sodium.h>
+#include <spdlog/spdlog.h>
+
+#include "common/input/input_error.hpp"
+#include "core/igp/igp_detours.hpp"
+#include "core/igp/own_tunnels.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kHostInterval = 1s;
+constexpr Duration kRenewalInterval = CaptureLease::kLength / 3;
+// At most one batch in each rest, so that a flood takes little of a core.
+constexpr std::size_t kIntroductionsPerStep = 64;
+constexpr Duration kRestFromFlood = 5ms;
+constexpr std::size_t kRoomForIntroduction = 128;
+
+std::uint64_t draw_nonce() {
+  std::uint64_t nonce = 0;
+  randombytes_buf(&nonce, sizeof nonce);
+  return nonce;
+}
+
+// Without them the numbers are new, which costs only what rule S5 says.
+std::string read_numbers(const std::filesystem::path& file) try {
+  return std::filesystem::exists(file) ? read_text_file(file, kMebibyte) : "";
+} catch (const std::runtime_error& error) {
+  spdlog::warn("the tunnels get new port numbers: {}", error.what());
+  return {};
+}
+
+void write_numbers(const std::filesystem::path& file, const std::string& text) try {
+  std::filesystem::create_directories(file.parent_path());
+  write_text_file(file, text);
+} catch (const std::runtime_error& error) {
+  spdlog::warn("cannot store the tunnels' port numbers: {}", error.what());
+}
+
+}  // namespace
+
+IgpAgent::IgpAgent(const RouterConfig& config, Listener listener)
+    : self_(config.router.id),
+      numbers_file_(config.state_dir / "tunnel-ports"),
+      listener_(std::move(listener)),
+      socket_(
+          {config.listen.address, static_cast<std::uint16_t>(config.listen.port + kIntroductionPortOffset)}),
+      host_(self_, config.access.tun, socket_),
+      keys_(config.router.keys),
+      state_(config),
+      published_(state_),
+      reader_(self_, state_.config),
+      batch_(kIntroductionsPerStep, kRoomForIntroduction),
+      disk_([] { set_up_thread("igp-state"); }) {}
+
+void IgpAgent::reconfigure(const RouterConfig& config) {
+  new_order_.put({IgpState(config).config, config.router.keys});
+  thread_.wake();
+}
+
+void IgpAgent::note_routes(std::shared_ptr<const RouteTable> routes) {
+  new_routes_.put(std::move(routes));
+  thread_.wake();
+}
+
+void IgpAgent::show_life(Duration workers_overdue, Instant now) {
+  // Early, if the thread is awake anyway.
+  if (now < renew_at_ - kRenewalInterval / 4) return;
+  renew_at_ = now + kRenewalInterval;
+  if (workers_overdue < kRenewalInterval) host_.renew_lease();
+}
+
+StepThread::Rest IgpAgent::step() {
+  const Instant now = Instant::clock::now();
+  if (!ports_) {
+    socket_.set_mark(kLinkMark);
+    stored_numbers_ = read_numbers(numbers_file_);
+    ports_ = std::make_unique<TunnelPorts>(self_, PortNumbers(stored_numbers_, now), draw_nonce);
+  }
+  take_order(now);
+  take_routes(now);
+  if (now >= poll_at_) follow_igp(now);
+  const std::span<const ReceivedMessage> messages = socket_.receive(batch_);
+  for (const ReceivedMessage& message : messages) {
+    const std::optional<Introduction> heard = decode_introduction(message.bytes, keys_);
+    if (heard && heard->from == message.sender.address) ports_->hear(*heard, now);
+  }
+  const std::vector<TunnelPorts::Outgoing> outgoing = ports_->advance(Instant::clock::now());
+  if (ports_->take_news()) publish();
+  for (const auto& [introduction, interface] : outgoing) {
+    const Endpoint to{introduction.to, static_cast<std::uint16_t>(state_.udp_port + kIntroductionPortOffset)};
+    if (const unsigned index = ::if_nametoindex(interface.c_str()))
+      socket_.send({to, {introduction.from, index}}, encode_introduction(introduction, keys_.front()));
+  }
+  if (messages.size() == batch_.capacity()) return {now + kRestFromFlood};
+  return {poll_at_, socket_.descriptor()};
+}
+
+void IgpAgent::take_order(Instant now) {
+  const std::unique_ptr<Order> order = new_order_.take();
+  if (!order) return;
+  keys_ = order->keys;
+  if (std::exchange(state_.config, order->igp) == order->igp) return;
+  reader_ = {self_, state_.config};
+  poll_at_ = now;
+  publish();
+}
+
+void IgpAgent::take_routes(Instant now) {
+  const auto news = new_routes_.take();
+  if (!news) return;
+  routes_ = std::move(*news);
+  if (!state_.map || now < may_poll_early_at_ || absent_from(*state_.map) == choice_.absent) return;
+  poll_at_ = now;
+  may_poll_early_at_ = now + kPollInterval;
+}
+
+std::set<RouterId> IgpAgent::absent_from(const IgpMap& map) const {
+  std::set<RouterId> absent;
+  for (const auto& [id, node] : map.upgraded()) {
+    const bool answers = routes_ && reaches(*routes_, id) && (*routes_)[raw(id)].distance < kSuspectPenalty;
+    if (id != self_ && !answers) absent.insert(id);
+  }
+  return absent;
+}
+
+IgpAgent::Choice IgpAgent::choose_on(const std::shared_ptr<const IgpMap>& map) {
+  Choice choice{map, absent_from(*map), map->unusable()};
+  for (const std::string& area : reader_.other_areas())
+    choice.unusable.push_back(fmt::format("{} is left out, since tunnels keep to {}", area, map->area()));
+  choice.tunnels =
+      host_.locate(own_tunnels(*map, reader_.preferred_level(), choice.absent, self_), choice.unusable);
+  fit_to_interfaces(choice.tunnels, *map,
+                    [](const std::string& name) { return ::if_nametoindex(name.c_str()); });
+  return choice;
+}
+
+void IgpAgent::follow_igp(Instant now) try {
+  poll_at_ = now + kPollInterval;
+  const std::shared_ptr<const IgpMap> map = reader_.read(now);
+  const bool is_outdated = map != choice_.map || absent_from(*map) != choice_.absent;
+  if (!is_outdated && state_.map && now < keep_host_at_) return;
+  keep_host_at_ = now + kHostInterval;
+  const bool has_news = is_outdated || host_.has_new_addresses();
+  if (has_news) choice_ = choose_on(map);
+  host_.keep();
+  if (!has_news && state_.map) return;
+  if (std::exchange(state_.map, map) != map) {
+    map->list_boxes_prefixes(once_advertised_);
+    state_.is_detour = std::make_shared<DetourTest>(IgpDetours(map, self_, once_advertised_));
+  }
+  state_.unusable = choice_.unusable;
+  state_.problem.clear();
+  ports_->want(choice_.tunnels, Instant::clock::now());
+} catch (const std::runtime_error& error) {
+  if (std::exchange(state_.problem, error.what()) == error.what()) return;
+  state_.map = nullptr;
+  state_.unusable.clear();
+  ports_->want({}, Instant::clock::now());
+}
+
+void IgpAgent::publish() {
+  state_.ports = ports_->ports();
+  state_.without_number = ports_->without_number();
+  listener_(std::make_shared<const IgpState>(state_));
+  log_changes(std::exchange(published_, state_), state_);
+  if (std::string numbers = ports_->numbers().to_text(); numbers != stored_numbers_) {
+    disk_.post([file = numbers_file_, numbers] { write_numbers(file, numbers); });
+    stored_numbers_ = std::move(numbers);
+  }
+}
+
+}  // namespace plantain

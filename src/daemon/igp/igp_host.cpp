@@ -1,0 +1,97 @@
+#include "daemon/igp/igp_host.hpp"
+
+#include <fmt/core.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netinet/in.h>
+
+#include "core/igp/link_addresses.hpp"
+#include "runtime/netlink/interface_settings.hpp"
+#include "runtime/netlink/reverse_path.hpp"
+
+namespace plantain {
+namespace {
+
+// Such a filter would drop packets that the IGP alone would have delivered.
+void require_no_filter(const std::string& interface, int index) {
+  if (index != 0 && refuses_asymmetric_sources(index))
+    throw std::runtime_error(
+        fmt::format("rp_filter would drop packets on {}; set it to 0 there and for `all`", interface));
+}
+
+}  // namespace
+
+IgpHost::IgpHost(RouterId self, std::string tun, UdpSocket& socket)
+    : tun_(std::move(tun)),
+      first_hops_(socket.local_endpoint().port - kIntroductionPortOffset, socket.local_endpoint().port) {
+  if (!tun_.empty()) lease_.emplace(self, socket);
+}
+
+IgpHost::Addresses IgpHost::addresses() {
+  ifaddrs* first = nullptr;
+  checked(::getifaddrs(&first), "cannot list the host's addresses");
+  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(first, ::freeifaddrs);
+  Addresses found;
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
+    const std::string_view label = each->ifa_name;  // Such as "eth0:1".
+    std::string& name =
+        found[ipv4_address(ntohl(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr))];
+    // A port that a link was moved from may still have its address.
+    if (name.empty() || (each->ifa_flags & IFF_RUNNING) != 0) name = label.substr(0, label.find(':'));
+  }
+  return found;
+}
+
+bool IgpHost::has_new_addresses() const { return addresses() != addresses_; }
+
+std::vector<LocalTunnel> IgpHost::locate(std::span<const Tunnel> tunnels,
+                                         std::vector<std::string>& unusable) {
+  addresses_ = addresses();
+  in_use_.clear();
+  std::vector<LocalTunnel> located;
+  std::set<IpPrefix> missing;
+  for (const Tunnel& tunnel : tunnels) {
+    const TunnelEnd& end = tunnel.ends[0];
+    const auto own = addresses_.lower_bound(end.address.address);
+    if (own == addresses_.end() || !end.address.contains(own->first)) {
+      missing.insert(end.address);
+      continue;
+    }
+    located.push_back({tunnel, own->first, own->second});
+    in_use_.insert(own->second);
+    // An old one stays, for the tunnels that are still being drained.
+    const std::vector<IpAddress> next_hops = hosts_in(end.next_hop);
+    const IpAddress other = next_hops.front() != own->first ? next_hops.front() : next_hops.back();
+    // An upgraded neighbour's may be unknown, and then a tunnel's far end is on the link itself.
+    gateways_[own->second] = end.next_hop.length >= kWidestLinkSubnet ? other : IpAddress{};
+  }
+  for (const IpPrefix& address : missing)
+    unusable.push_back(fmt::format("the database gives this router an address in {}, and the host has none",
+                                   to_string(address)));
+  return located;
+}
+
+void IgpHost::keep() {
+  std::map<int, IpAddress> by_index;
+  for (const auto& [interface, gateway] : gateways_) {
+    const int index = static_cast<int>(::if_nametoindex(interface.c_str()));
+    if (in_use_.contains(interface)) require_no_filter(interface, index);
+    if (index != 0) by_index[index] = gateway;
+  }
+  first_hops_.keep(std::move(by_index));
+  if (!lease_) return;
+  if (const std::optional<KernelInterface> device = kernel_interface(tun_)) {
+    require_no_filter(tun_, device->index);
+    // The device and its routes may outlive this process, and a firewall's reload then removes the lease.
+    if (!kernel_linkdown_settings().passing_over.contains({IpFamily::kV4, device->index}))
+      pass_over_without_carrier(*device);
+  }
+  lease_->keep();
+}
+
+void IgpHost::renew_lease() {
+  if (lease_) lease_->renew();
+}
+
+}  // namespace plantain

@@ -1,0 +1,40 @@
+// What tunnels need of their host: their interfaces, a way out of each, no filter against their packets, and
+// a lease on the capture.
+#pragma once
+
+#include "core/igp/tunnel_ports.hpp"
+#include "runtime/fib/capture_lease.hpp"
+#include "runtime/fib/first_hops.hpp"
+
+namespace plantain {
+
+class IgpHost {
+ public:
+  // `tun` may be empty. `socket` is that of the introductions, and outlives this.
+  IgpHost(RouterId self, std::string tun, UdpSocket& socket);
+
+  // Those of `tunnels` whose addresses the host has. Adds a sentence to `unusable` for each address that it
+  // lacks.
+  std::vector<LocalTunnel> locate(std::span<const Tunnel> tunnels, std::vector<std::string>& unusable);
+  // Sets the host up for those last located, or mends that. Throws std::runtime_error, with why it cannot
+  // carry them.
+  void keep();
+  // Whether locate() might now give another answer.
+  bool has_new_addresses() const;
+  // For any thread.
+  void renew_lease();
+
+ private:
+  using Addresses = std::map<IpAddress, std::string>;  // With their interfaces.
+
+  static Addresses addresses();
+
+  const std::string tun_;
+  Addresses addresses_;
+  std::map<std::string, IpAddress> gateways_;  // By interface.
+  std::set<std::string> in_use_;
+  FirstHops first_hops_;
+  std::optional<CaptureLease> lease_;
+};
+
+}  // namespace plantain

@@ -1,0 +1,40 @@
+// Keeps a map of the IGP's area, by polling the host's FRR.
+#pragma once
+
+#include "common/base/time.hpp"
+#include "core/igp/frr_output.hpp"
+#include "core/igp/igp_map.hpp"
+#include "daemon/config/igp_config.hpp"
+#include "daemon/igp/frr_terminal.hpp"
+
+namespace plantain {
+
+class IgpReader {
+ public:
+  IgpReader(RouterId self, IgpConfig config) : self_(self), config_(std::move(config)) {}
+
+  // The same pointer until the area changes. Throws std::runtime_error, with why there is no map.
+  std::shared_ptr<const IgpMap> read(Instant now);
+  // Of a level whose routes beat that one's, or null. It changes only together with that one.
+  const IgpMap* preferred_level() const { return preferred_.get(); }
+  // The names of the areas that are in the database and not in the map.
+  const std::vector<std::string>& other_areas() const { return other_areas_; }
+
+ private:
+  void read_ospf3(Instant now);
+  void read_database(FrrTerminal& terminal);
+
+  RouterId self_;
+  IgpConfig config_;
+  std::optional<FrrTerminal> terminal_;
+  std::string version_;
+  Instant read_anyway_at_{};
+  PrefixesByRouter ospf3_prefixes_;
+  Instant read_ospf3_at_{};
+  std::vector<IgpArea> areas_;  // The map's, and the preferred level if there is one.
+  std::unique_ptr<const IgpMap> preferred_;
+  std::shared_ptr<const IgpMap> map_;
+  std::vector<std::string> other_areas_;
+};
+
+}  // namespace plantain

@@ -1,0 +1,1 @@
+plantain_library(ports plantain_linkstate plantain_netlink plantain_udp)

@@ -1,0 +1,1 @@
+plantain_library(router plantain_daemon_igp plantain_ports plantain_state)

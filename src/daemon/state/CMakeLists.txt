@@ -1,0 +1,1 @@
+plantain_library(state plantain_config plantain_process)

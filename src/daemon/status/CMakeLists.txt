@@ -1,0 +1,1 @@
+plantain_library(status plantain_history plantain_host plantain_worker)

@@ -1,0 +1,1 @@
+plantain_library(fib plantain_netlink plantain_udp)

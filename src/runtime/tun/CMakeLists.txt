@@ -1,0 +1,1 @@
+plantain_library(tun plantain_netlink plantain_udp)

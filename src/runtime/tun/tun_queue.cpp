@@ -1,0 +1,171 @@
+#include "runtime/tun/tun_queue.hpp"
+
+#include <sys/uio.h>
+
+#include <array>
+
+#include "core/forward/ecn.hpp"
+#include "core/forward/prefix_trie.hpp"
+
+namespace plantain {
+namespace {
+
+bool is_expedited(ByteView packet) { return class_of(tos_of(packet)) == TrafficClass::kExpedited; }
+
+// By the start of a frame.
+std::size_t packets_in(const OffloadHeader& header, ByteView start) {
+  if (header.segment_payload == 0 || start.size() < kIpv4HeaderSize) return 1;
+  const std::size_t transport = std::max<std::size_t>(header.checksum_start, ip_header_size(start));
+  const std::size_t headers =
+      size_of_headers(start, transport, header.segmentation != OffloadHeader::Segmentation::kUdp);
+  return (std::max(claimed_ip_size(start), headers + 1) - headers - 1) / header.segment_payload + 1;
+}
+
+}  // namespace
+
+// The header lands on the end of the packet before, which is then put back.
+std::optional<MutableByteView> TunQueue::read_frame(std::uint8_t* to, OffloadHeader& header,
+                                                    std::size_t most) {
+  std::uint8_t* const start = to - sizeof header;
+  const auto covered = load<std::array<std::uint8_t, sizeof header>>(start);
+  const ssize_t size = ::read(descriptor(), start, most);
+  if (size < 0 && errno == EBADFD) ends_ = {};
+  header = load<OffloadHeader>(start);
+  store(start, covered);
+  if (size < static_cast<ssize_t>(sizeof header)) return std::nullopt;
+  ++frames_read_;
+  const MutableByteView packet(to, std::min<std::size_t>(size, most) - sizeof header);
+  has_new_voice_ |= is_expedited(packet);
+  return packet;
+}
+
+void TunQueue::finish(const OffloadHeader& header, MutableByteView packet, const Accept& accept) {
+  if (!finish_offloads(header, packet, accept)) {
+    counters_[IoEvent::kTunMalformed].add();
+  } else if ((header.flags & OffloadHeader::kNeedsChecksum) != 0) {
+    counters_[IoEvent::kTunChecksumFilled].add();
+  }
+}
+
+// Voice cannot pass long frames in the device's queue, but it can here. They leave the cache as they wait, so
+// this is done only while there is voice.
+void TunQueue::let_voice_pass(const Accept& accept) {
+  if (has_voice()) read_ahead(kMostAhead, accept);
+}
+
+bool TunQueue::read_ahead(std::size_t most, const Accept& accept) {
+  for (std::size_t held = ahead_.size(); held < most; ++held) {
+    if (spare_memory_.empty()) spare_memory_.emplace_back(kReadSize);
+    OffloadHeader header;
+    const std::optional<MutableByteView> packet =
+        read_frame(spare_memory_.back().data() + sizeof header, header);
+    if (!packet) return true;
+    if (is_expedited(*packet)) {
+      finish(header, *packet, accept);
+    } else {
+      ahead_.push_back({std::move(spare_memory_.back()), header, *packet, frames_read_ - 1});
+      spare_memory_.pop_back();
+    }
+  }
+  return false;
+}
+
+bool TunQueue::read_to_the_end(std::size_t most, const Accept& accept) {
+  most = std::min(most, kMostInAShortQueue);
+  return has_memory_to_spare(most * kReadSize) && read_ahead(most, accept);
+}
+
+void TunQueue::take_frame_ahead(const Accept& accept) {
+  FrameAhead frame = std::move(ahead_.front());
+  ahead_.pop_front();
+  finish(frame.header, frame.packet, accept);
+  spare_memory_.push_back(std::move(frame.memory));
+  if (frame.header.segmentation != OffloadHeader::Segmentation::kNone) let_voice_pass(accept);
+}
+
+// Ordinary packets are gathered, since a large table is searched far more quickly for many at once.
+TunQueue::Read TunQueue::read(const Accept& accept) {
+  if (has_read_ahead()) return take_frame_ahead(accept), Read{1};
+  std::uint8_t* const start = read_buffer_.data() + sizeof(OffloadHeader);
+  std::size_t gathered = 0;
+  Read read;
+  while (read.frames < kLookupBatch && gathered < kMostGathered) {
+    OffloadHeader header;
+    const std::optional<MutableByteView> frame = read_frame(start + gathered, header);
+    read.has_more = frame.has_value();
+    if (!frame) break;
+    ++read.frames;
+    const bool is_ordinary = header.segmentation == OffloadHeader::Segmentation::kNone && !frame->empty() &&
+                             ip_packet_size(*frame) == frame->size();
+    if (!is_ordinary && gathered > 0) accept({start, gathered});
+    const Accept gather = [&](MutableByteView packet) { gathered += packet.size(); };
+    finish(header, *frame, is_ordinary ? gather : accept);
+    if (!is_ordinary) return let_voice_pass(accept), read;
+  }
+  if (gathered > 0) accept({start, gathered});
+  return read;
+}
+
+TunQueue::Read TunQueue::discard() {
+  constexpr std::size_t kHeadersSize = 256;  // The device drops the rest of a frame.
+  for (const FrameAhead& frame : ahead_)
+    counters_[IoEvent::kStale].add(packets_in(frame.header, frame.packet));
+  Read read{ahead_.size()};
+  ahead_.clear();
+  for (; read.frames < kMostAhead; ++read.frames) {
+    OffloadHeader header;
+    const auto start = read_frame(read_buffer_.data() + sizeof header, header, kHeadersSize);
+    if (!start) return {read.frames, false};
+    counters_[IoEvent::kStale].add(packets_in(header, *start));
+  }
+  return read;
+}
+
+// The host's filters and captures see a frame as one packet, and Linux itself joins no UDP unless asked. So
+// nor does this until it needs to.
+void TunQueue::deliver(ByteView packet) {
+  ++delivered_;
+  has_new_voice_ |= is_expedited(packet);
+  while (!frames_.add(packet, ends_.takes_joined_udp && is_busy())) write_all();
+}
+
+void TunQueue::flush(Instant now) {
+  write_all();
+  if (std::exchange(has_new_voice_, false)) voice_until_ = now + kVoiceLasts;
+  if (voice_until_ && now >= *voice_until_) voice_until_.reset();
+  if (now >= free_spares_at_) {
+    spare_memory_.clear();
+    free_spares_at_ = now + 1s;
+  }
+  if (now < counting_since_ + kBusyTime) return;
+  const std::size_t periods = (now - std::exchange(counting_since_, now)) / kBusyTime;
+  was_busy_ = std::exchange(delivered_, 0) / periods >= kBusyPackets;
+}
+
+void TunQueue::write_all() {
+  frames_.take_all([this](const OffloadHeader& header, std::span<const ByteView> parts) {
+    if (write(header, parts)) return;
+    const bool is_joined = header.segmentation != OffloadHeader::Segmentation::kNone;
+    is_joined ? write_singly(header, parts) : counters_[IoEvent::kDeliveryFailed].add();
+  });
+}
+
+void TunQueue::write_singly(const OffloadHeader& header, std::span<const ByteView> parts) {
+  counters_[IoEvent::kTunCoalescingRefused].add();
+  Bytes frame;
+  for (const ByteView part : parts) append_bytes(frame, part);
+  finish_offloads(header, frame, [this](ByteView segment) {
+    if (!write({}, {&segment, 1})) counters_[IoEvent::kDeliveryFailed].add();
+  });
+}
+
+bool TunQueue::write(const OffloadHeader& header, std::span<const ByteView> parts) {
+  std::array<iovec, 1 + JoinedFrames::kMostSegments> all;
+  all[0] = {const_cast<OffloadHeader*>(&header), sizeof header};
+  for (std::size_t i = 0; i < parts.size(); ++i)
+    all[1 + i] = {const_cast<std::uint8_t*>(parts[i].data()), parts[i].size()};
+  return ::writev(ends_.writing ? ends_.writing.get() : descriptor(), all.data(),
+                  static_cast<int>(1 + parts.size())) >= 0;
+}
+
+}  // namespace plantain

@@ -1,0 +1,1 @@
+plantain_library(udp plantain_runtime_base)

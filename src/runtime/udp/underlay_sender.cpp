@@ -1,0 +1,92 @@
+#include "runtime/udp/underlay_sender.hpp"
+
+#include <system_error>
+
+#include "core/link/queue/link_context.hpp"
+#include "core/wire/datagram.hpp"
+#include "runtime/base/settings.hpp"
+
+namespace plantain {
+namespace {
+
+// A route or a device can change, so segmentation is tried again after this many bursts.
+constexpr std::uint8_t kBurstsBetweenTries = 255;
+
+// EIO: the device cannot checksum, or IPsec applies. EINVAL or EMSGSIZE: a segment exceeds the route's MTU.
+bool refuses_segmentation(int error) {
+  return error == EIO || error == EINVAL || error == EMSGSIZE || error == EOPNOTSUPP;
+}
+
+}  // namespace
+
+void UnderlaySender::send(const Burst& burst) {
+  const std::size_t count = (burst.datagrams.size() + burst.segment_size - 1) / burst.segment_size;
+  if (!may_segment_) return send_singly(burst);
+  if (std::uint8_t& singly = bursts_to_send_singly_[raw(burst.port)]; count > 1 && singly > 0) {
+    --singly;
+    counters_[IoEvent::kSegmentationRefused].add();
+    return send_singly(burst);
+  }
+  const int error = send_part(burst, burst.datagrams, burst.segment_size);
+  if (count > 1 && refuses_segmentation(error)) {
+    handle_refusal(burst);
+  } else if (error != 0) {
+    counters_[IoEvent::kSendFailed].add(count);
+  }
+}
+
+// Null for the link's own port, which also serves while the host gives no more sockets.
+UdpSocket* UnderlaySender::socket_of(Strand strand) try {
+  if (strand == Strand::kOwn) return nullptr;
+  std::unique_ptr<UdpSocket>& socket = strand_sockets_[raw(strand) % strand_sockets_.size()];
+  if (socket) return socket.get();
+  socket = std::make_unique<UdpSocket>(Endpoint{socket_.local_endpoint().address, 0});
+  socket->ask_for_receive_buffer(0);  // Nobody reads it.
+  socket->set_mark(socket_.mark());
+  return socket.get();
+} catch (const std::system_error&) {
+  return nullptr;
+}
+
+// What waits in a device's queue, or for a neighbour's address, counts against its socket. So a link that
+// finds the shared socket full moves to one of its own, where no other link can crowd it out.
+int UnderlaySender::send_part(const Burst& burst, ByteView bytes, std::size_t segment_size) {
+  if (burst.crosses_nat) return socket_.send(burst.to, bytes, segment_size);
+  if (UdpSocket* const socket = socket_of(burst.strand)) {
+    if (const int error = socket->send(burst.to, bytes, segment_size); error != EAGAIN) return error;
+  }
+  std::unique_ptr<SocketGroup>& own = own_sockets_[raw(burst.port)];
+  if (!own) {
+    if (const int error = socket_.send(burst.to, bytes, segment_size); error != EAGAIN) return error;
+    try {
+      own = std::make_unique<SocketGroup>(Endpoint{socket_.local_endpoint().address, 0},
+                                          GroupOptions{kSocketBufferBytes});
+      own->set_mark(socket_.mark());
+    } catch (const std::system_error& error) {
+      return error.code().value();
+    }
+  }
+  return own->send(burst.to, bytes, segment_size);
+}
+
+void UnderlaySender::handle_refusal(const Burst& burst) {
+  counters_[IoEvent::kSegmentationRefused].add();
+  const std::optional<std::size_t> mtu = path_mtu(burst.to);
+  const std::size_t fitting =
+      mtu ? datagram_capacity(*mtu, burst.to.endpoint.address.family) : burst.segment_size;
+  if (fitting < burst.segment_size) {
+    counters_[IoEvent::kMtuLowered].add();
+    on_smaller_size_(burst.port, fitting);
+  } else {
+    bursts_to_send_singly_[raw(burst.port)] = kBurstsBetweenTries;
+  }
+  send_singly(burst);  // The kernel fragments a lone datagram that is too long.
+}
+
+void UnderlaySender::send_singly(const Burst& burst) {
+  for_each_segment(burst.datagrams, burst.segment_size, [&](ByteView datagram) {
+    if (send_part(burst, datagram, 0) != 0) counters_[IoEvent::kSendFailed].add();
+  });
+}
+
+}  // namespace plantain

@@ -1,0 +1,1 @@
+plantain_library(worker plantain_tun)

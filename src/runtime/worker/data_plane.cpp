@@ -1,0 +1,84 @@
+#include "runtime/worker/data_plane.hpp"
+
+#include "runtime/worker/worker.hpp"
+
+namespace plantain {
+
+struct DataPlane::Parts {
+  DataPlaneSettings settings;
+  std::shared_ptr<const PortTable> ports;
+  std::uint64_t digest = 0;
+  WorkerMail mail{settings.workers};
+  std::vector<std::unique_ptr<Worker>> workers;
+};
+
+DataPlane::DataPlane(const DataPlaneSettings& settings, const RewireWorker& rewire)
+    : parts_(new Parts{settings}) {
+  if (settings.workers < 1 || settings.workers > kLanes) {
+    throw std::invalid_argument("a router has 1 to " + std::to_string(kLanes) + " workers");
+  }
+  for (unsigned index = 0; index < settings.workers; ++index) {
+    parts_->workers.push_back(std::make_unique<Worker>(parts_->settings, index, rewire, parts_->mail));
+  }
+}
+
+DataPlane::~DataPlane() = default;
+
+void DataPlane::publish(const std::shared_ptr<const ForwardingTable>& table) {
+  for (const auto& worker : parts_->workers) worker->publish(table);
+  if (std::exchange(parts_->ports, table->ports) == table->ports) return;
+  for (auto& tasks : parts_->mail.tasks) tasks.ring();
+}
+
+void DataPlane::guard_underlay(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys) {
+  for (const auto& worker : parts_->workers) worker->guard_underlay(routers, keys);
+}
+
+void DataPlane::note_digest(std::uint64_t digest) {
+  if (std::exchange(parts_->digest, digest) == digest) return;
+  for (const auto& worker : parts_->workers) worker->note_digest(digest);
+}
+
+void DataPlane::check_link(PortNumber port) {
+  for (auto& tasks : parts_->mail.tasks)
+    tasks.put([port](Forwarder& forwarder) { forwarder.check_link(port); });
+}
+
+int DataPlane::verdict_descriptor() const { return parts_->mail.verdicts.descriptor(); }
+std::vector<LinkVerdict> DataPlane::take_verdicts() { return parts_->mail.verdicts.take_all(); }
+
+Duration DataPlane::recent_lateness() const {
+  Duration worst{};
+  for (const auto& worker : parts_->workers) worst = std::max(worst, worker->lateness().recent());
+  return worst;
+}
+
+Duration DataPlane::overdue(Instant now) const {
+  Duration worst{};
+  for (const auto& worker : parts_->workers) worst = std::max(worst, worker->lateness().overdue(now));
+  return worst;
+}
+
+DataPlaneCounters DataPlane::counters() const {
+  DataPlaneCounters total;
+  for (const auto& worker : parts_->workers) worker->add_counters_to(total);
+  return total;
+}
+
+LinkFigures DataPlane::link_figures(PortNumber port) const {
+  LinkFigures total;
+  for (const auto& worker : parts_->workers) {
+    if (const LinkFigures* figures = worker->link_figures(port)) total.add(*figures);
+  }
+  return total;
+}
+
+void DataPlane::send_probe(Probe probe) {
+  parts_->mail.tasks.front().put(
+      [probe = std::move(probe)](Forwarder& forwarder) { forwarder.send_probe(probe); });
+}
+
+int DataPlane::probe_answer_descriptor() const { return parts_->mail.answers.descriptor(); }
+std::vector<ProbeAnswer> DataPlane::take_probe_answers() { return parts_->mail.answers.take_all(); }
+
+}  // namespace plantain

@@ -1,0 +1,11 @@
+// Stories of faults and surges, drawn blindly. Only those are kept that end with room for their traffic, by a
+// calculation that shares nothing with the routers.
+#pragma once
+
+#include "sim/load/load_story.hpp"
+
+namespace plantain::sim {
+
+LoadStory draw_story_with_room(std::uint64_t seed);
+
+}  // namespace plantain::sim
