@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(plantain VERSION 0.10.0 DESCRIPTION "Multipath software router for partly upgraded backbones" LANGUAGES CXX)
+project(plantain VERSION 0.11.0 DESCRIPTION "Multipath software router for partly upgraded backbones" LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
