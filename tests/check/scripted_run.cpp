@@ -63,8 +63,8 @@ void ScriptedRun::load_link(std::string_view routers, Duration from, Duration to
   }
 }
 
-PortNumber ScriptedRun::port(char from, char to) const {
-  const LinkIndex link = scenario.topology.links_between(index_of(from), index_of(to)).at(0);
+PortNumber ScriptedRun::port(char from, char to, std::size_t nth) const {
+  const LinkIndex link = scenario.topology.links_between(index_of(from), index_of(to)).at(nth);
   return scenario.topology.links()[link].port_at(index_of(from));
 }
 
@@ -119,8 +119,10 @@ void ScriptedRun::record_packet(const PacketPlan& plan, Duration due) {
     Visit visit{
         .packet = plan.id,
         .time = short_time(clock_at(sent + hop * kHopTime + (is_last ? fate.held : 0s) + error_of(router))),
-        .in = hop == 0 ? PortNumber::kNone : port(route[hop], route[hop - 1]),
-        .out = is_last ? PortNumber::kNone : port(route[hop], route[hop + 1]),
+        .in = hop == 0 ? PortNumber::kNone
+                       : port(route[hop], route[hop - 1], route[hop - 1] == fate.second_link_by),
+        .out =
+            is_last ? PortNumber::kNone : port(route[hop], route[hop + 1], route[hop] == fate.second_link_by),
         .drop = raw(is_last ? fate.drop : PacketDrop::kNone),
         .stamped_in = reads_header && hop > stamper && route[hop] != fate.restamped_by,
         .marked_in = reads_header && marked_in,

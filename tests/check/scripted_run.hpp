@@ -22,6 +22,7 @@ struct Script {
   char marked_by = 0;
   char cleared_by = 0;
   char unrecorded_by = 0;
+  char second_link_by = 0;              // It takes the second of its links to the next router.
   PacketDrop drop = PacketDrop::kNone;  // By the route's last router.
   bool vanishes = false;                // On the route's last link.
   Duration transit = 3ms;
@@ -52,7 +53,7 @@ class ScriptedRun {
   // The direction from the first of `routers` to the second was that busy.
   void load_link(std::string_view routers, Duration from, Duration to, double share,
                  std::uint32_t dropped = 0);
-  PortNumber port(char from, char to) const;
+  PortNumber port(char from, char to, std::size_t nth = 0) const;
   // Time 0 is not 0 on any clock, and the records' short times wrap round during the run.
   static Instant clock_at(Duration time) { return Instant((1LL << 32) * 1us - 3s + time); }
   ControlWriter& start_router(char router, Duration at,

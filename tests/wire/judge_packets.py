@@ -129,10 +129,21 @@ class PacketJudge(Judge):
         self.verdicts["no_revisit"].expect(all(len(set(each)) == len(each) for each in visits), journey)
         start = journey.sent.time if journey.sent else hops[0].time - LONGEST_WAIT_S
         end = hops[-1].time + IN_FLIGHT_S
-        whole = path == tuple(hop.end for hop in hops) and visits[0] == visits[1]
+        whole = visits[0] == visits[1] and all(map(self._is_named_by, hops, path))
         if whole or all(router in self.network.host and self.timeline.sees(router, max(0, start), end)
                         for router, _ in path):
             self.verdicts["trail_is_true"].expect(whole, journey)
+
+    def _is_named_by(self, hop, named):
+        """Inside a legacy stretch, the trail names a bundle as the path ID does."""
+        if hop.end == named:
+            return True
+        states = self.timeline.states_between(hop.time - RECOVERY_S, hop.time + IN_FLIGHT_S)
+        return hop.to[1] != 0 and hop.to[0] != named[0] \
+            and any(named[0] not in state.upgraded for state in states) \
+            and any(state.far_end.get(named, (None,))[0] == hop.receiver for state in states) \
+            and not {state.costs[named] for state in states}.isdisjoint(
+                state.costs[hop.end] for state in states)
 
     def _delivery(self, journey):
         if journey.deliveries:
@@ -175,10 +186,11 @@ class PacketJudge(Judge):
             route = state.default_route(sent.router, sent.destination)
             if unsteered:
                 whole = route[:len(unsteered)] if last.path_id else route
-                self.verdicts["default_route_is_cheapest"].expect(unsteered == whole, journey, route)
+                self.verdicts["default_route_is_cheapest"].expect(state.follows(whole, unsteered),
+                                                                  journey, route)
             if last.is_completed and (rest := journey.path[last.stamped_at + len(read_ports(last.path_id)):]):
                 route = state.default_route(rest[0][0], sent.destination)
-                self.verdicts["default_route_is_cheapest"].expect(rest == route, journey, route)
+                self.verdicts["default_route_is_cheapest"].expect(state.follows(route, rest), journey, route)
 
     @cached_property
     def _news(self):

@@ -114,7 +114,8 @@ class PathJudge(Judge):
                 # Rule P2 avoids the trail: at the next hop, and further on while it has recent costs to try.
                 ahead = route if self.timeline.follows_a_stall(hop.time, RECENT_COSTS_S) else route[:1]
                 if dict(read_trail(hop.trail)).keys().isdisjoint(state.far_end[end][0] for end in ahead):
-                    self.verdicts["downgraded_take_the_default_route"].expect(hop.end == route[0], journey)
+                    self.verdicts["downgraded_take_the_default_route"].expect(
+                        state.may_take(route[0], hop.end), journey)
 
     def _was_blocked(self, hop, journey, state):
         """The way that the packet was to take from here has a link that is not clean, or meets its trail."""

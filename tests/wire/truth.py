@@ -257,6 +257,15 @@ class State:
         _, end = self._best_way(source, destination)
         return (end, *self.default_route(self.far_end[end][0], destination))
 
+    def may_take(self, named, end):
+        """Whether `end` is the link that a route names, or a member of its bundle (rule T13)."""
+        return end == named or (end in self.working and end[0] == named[0]
+                                and self.far_end[end][0] == self.far_end[named][0]
+                                and self._weight(end) == self._weight(named))
+
+    def follows(self, route, path):
+        return len(route) == len(path) and all(map(self.may_take, route, path))
+
     def has_disjoint_paths(self, source, destination):
         return all(self.connects_cleanly(source, destination, self.link(end))
                    for end in self.default_route(source, destination))

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/balance/bundle_prices.hpp"
 #include "core/balance/price_scale.hpp"
 #include "core/linkstate/link_advice.hpp"
 
@@ -99,6 +100,7 @@ std::optional<Detours> DetourSearch::default_route_to(NodeIndex egress) const {
   const std::vector<EdgeIndex> route = tree_.route_to(*graph_.shape, egress);
   std::optional<Detours> found(std::in_place);
   found->default_route.assign(route.begin(), route.end());
+  take_dearest_members(found->default_route, graph_, prices_);
   return found;
 }
 

@@ -6,8 +6,10 @@
 #include <cmath>
 #include <limits>
 
+#include "core/balance/bundle_prices.hpp"
 #include "core/balance/price_scale.hpp"
 #include "core/paths/shared_risk.hpp"
+#include "core/routing/bundle.hpp"
 
 namespace plantain {
 namespace {
@@ -236,6 +238,10 @@ SteeredSet::Division SteeredSet::divide(Indexes carriers, const SteeringContext&
       for (std::size_t other = 0; other < carriers.size() && price > 0; ++other)
         offer.common_price[other] += absl::c_linear_search(held_[carriers[other]].edges, edge) ? price : 0;
     }
+    for (std::size_t other = 0; other < carriers.size() && path.was_default; ++other) {
+      offer.common_price[other] += price_on_other_members(path.edges, held_[carriers[other]].edges,
+                                                          *context.views[kLatest], *context.prices);
+    }
     for (std::size_t other = 0; other < carriers.size(); ++other)
       offer.disjoint_from |= (path.disjoint_from >> carriers[other] & 1U) << other;
     offers.push_back(offer);
@@ -420,6 +426,7 @@ std::shared_ptr<const PathGroup> SteeredSet::make_group(const Division& division
     const Candidate& path = held_[division.carriers[place]];
     if (division.own[place] + division.transit[place] == 0 && !has_pin_on(division.carriers[place])) continue;
     slots[division.carriers[place]] = members.size();
+    if (path.was_default && narrows_a_bundle(graph, path.edges)) steering.shared_route = members.size();
     steering.prices[members.size()] = static_cast<float>(path.price);
     steering.planned_shares[members.size()] =
         static_cast<float>(planned_buckets_[0] != kNoPath ? path.planned_share : place == 0);

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "core/balance/bundle_prices.hpp"
 #include "core/balance/load_reporter.hpp"
 #include "core/control/prefixes/prefix_keeper.hpp"
 #include "core/control/prefixes/start_watch.hpp"
 #include "core/control/steering/link_advisor.hpp"
 #include "core/control/steering/own_paths.hpp"
+#include "core/control/topology/bundle_keeper.hpp"
 #include "core/control/topology/doubt_list.hpp"
 #include "core/control/topology/failure_list.hpp"
 #include "core/control/topology/graph_builder.hpp"
@@ -108,7 +110,8 @@ struct ControlPlane::Parts {
       load.hear(key.origin, report);
       for (const PortNumber port : ways_round.hear(key.origin, report, now))
         load.note_rise(key.origin == table->self ? port : PortNumber::kNone);
-      if (own_paths) own_paths->hear(key.origin, std::move(report));
+      if (own_paths)
+        own_paths->hear(key.origin, with_bundles_as_one(std::move(report), key.origin, *views.latest()));
       if (own_paths) own_paths->hear(key.origin, decode_move_notice(content), now);
     }
   }
@@ -144,10 +147,10 @@ struct ControlPlane::Parts {
     auto paths = own_paths ? own_paths->table() : nullptr;
     auto sampler = own_paths ? own_paths->flow_sampler() : nullptr;
     if (!ports_changed && routes.is_in(*table) && paths == table->paths && sampler == table->flow_sampler &&
-        prefixes.table() == table->prefixes && failures.table() == table->failed_links &&
-        doubts.table() == table->doubted_links && doubts_bind_pairs() == table->doubts_bind_pairs &&
-        fast_reroute == table->fast_reroute && limits.table() == table->packet_limits &&
-        advisor.sampled_ports() == table->sampled_ports) {
+        prefixes.table() == table->prefixes && bundles.table() == table->bundles &&
+        failures.table() == table->failed_links && doubts.table() == table->doubted_links &&
+        doubts_bind_pairs() == table->doubts_bind_pairs && fast_reroute == table->fast_reroute &&
+        limits.table() == table->packet_limits && advisor.sampled_ports() == table->sampled_ports) {
       return;
     }
     auto next = std::make_shared<ForwardingTable>(*table);
@@ -156,6 +159,7 @@ struct ControlPlane::Parts {
     next->paths = std::move(paths);
     next->flow_sampler = std::move(sampler);
     next->prefixes = prefixes.table();
+    next->bundles = bundles.table();
     next->failed_links = failures.table();
     next->doubted_links = doubts.table();
     next->doubts_bind_pairs = doubts_bind_pairs();
@@ -171,6 +175,7 @@ struct ControlPlane::Parts {
   GraphBuilder builder;
   OrderedViews views;
   RouteKeeper routes;
+  BundleKeeper bundles;
   FailureList failures;
   DoubtList doubts;
   bool doubts_cut_off = false;  // Perhaps.
@@ -275,6 +280,7 @@ void ControlPlane::advance(Instant now) {
   if (moves.opens_ways) parts.load.note_new_ways(now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });
   if (parts.own_paths) parts.keep_paths(pace != Pace::kLater, now);
+  parts.bundles.follow(parts.views.installed(), settings(), news.ports);
   parts.publish(news.ports);
 }
 

@@ -1,5 +1,6 @@
 #include "core/forward/forwarder.hpp"
 
+#include "core/forward/bundle_table.hpp"
 #include "core/forward/class_table.hpp"
 #include "core/forward/customer_edge.hpp"
 #include "core/forward/departures.hpp"
@@ -262,13 +263,13 @@ class Forwarder::Engine {
     if (!returned.is_undelivered) return counters_.count_drop(PacketDrop::kUnacknowledged, {}, header.egress);
     Record record;
     parse_record(returned.bytes, record);
-    const PortNumber port = record.trail[--record.header.hops].port;
+    --record.header.hops;
     record.header.size -= kTrailHopSize;
     record.trail = {record.trail.bytes().data(), record.header.hops};
     record.header.add_wait(returned.kept);
     counters_.packets[PacketTotal::kTakenBack].add();
     if (table_.mode == Mode::kMultipath) undo_own_steering(record);
-    const Arrival arrival{port, Downgrade{record.header.mark}, true};
+    const Arrival arrival{returned.port, Downgrade{record.header.mark}, true};
     if (!keeps_an_egress(record))
       return conclude(record, arrival, {.drop = why_no_egress(table_, destination_of(record.payload))});
     if (is_steerable(record)) stamp(record);
@@ -376,7 +377,7 @@ class Forwarder::Engine {
     } else if (decision.drop == PacketDrop::kTrail && hold(record, arrival)) {
       return;
     } else if (!table_.sampled_ports.empty()) [[unlikely]] {
-      sample_for(decision.port, record);
+      sample_for(is_bundled(decision.port) ? member_for(record, decision.port) : decision.port, record);
     }
     conclude(record, arrival, decision);
   }
@@ -439,6 +440,12 @@ class Forwarder::Engine {
       if (!fitted) return;
       decision = *fitted;
     }
+    PortNumber in_trail = decision.port;
+    if (is_customers && is_bundled(decision.port)) [[unlikely]] {
+      decision.port = member_for(record, decision.port);
+      // The trail is checked against the path ID, so it names the bundle as that does.
+      if (record.header.to_port == PortNumber::kNone) in_trail = decision.port;
+    }
     const std::uint8_t tos = is_customers ? tos_of(record.payload) : 0;
     ClassQueue* queue = nullptr;
     if (record.header.waited == RecordHeader::kWaitedTooLong) {
@@ -468,7 +475,21 @@ class Forwarder::Engine {
       const bool has_flow = is_customers && ip_packet_size(record.payload) != 0;
       queue->stream.bundler().use_strand(has_flow ? strand_of(flow_hash(record.payload)) : Strand::kOwn);
     }
-    links_.at(decision.port)->send(*queue, record, {table_.self, decision.port}, tos);
+    links_.at(decision.port)->send(*queue, record, {table_.self, in_trail}, tos);
+  }
+
+  bool is_bundled(PortNumber port) const { return table_.bundles && table_.bundles->is_member(port); }
+
+  // Rule T13.
+  [[gnu::noinline]] PortNumber member_for(Record record, PortNumber port) const {
+    const RecordHeader& header = record.header;
+    const bool is_link_named = header.to_port != PortNumber::kNone
+                                   ? table_.mode == Mode::kMultipath || header.to_router == table_.self
+                                   : is_completed_here(record);
+    if (is_link_named || ip_packet_size(record.payload) == 0) return port;
+    const Members members =
+        record.path_id.empty() || header.mark != 0 ? Members::kAll : Members::kWithSameLabels;
+    return table_.bundles->member_for(flow_hash(record.payload), port, members, &links_.next_routers());
   }
 
   // False if it is dropped.

@@ -94,6 +94,9 @@ struct FlowSteering {
   Sieve sieve;
   Buckets transit{};
   bool moves_transit = false;  // If not, such flows stay unstamped.
+  // The default route, if its ID would keep to one member of a bundle. Flows with a legacy end take it
+  // unstamped.
+  std::uint8_t shared_route = kMaxPaths;
   FlowPins pins;
   std::array<float, kMaxPaths> prices{};
   std::array<float, kMaxPaths> planned_shares{};
@@ -134,6 +137,10 @@ class PathGroup {
   // Needs moves_transit().
   std::size_t transit_path_for(std::uint64_t flow_hash) const {
     return steering_->transit[FlowSteering::bucket_of(flow_hash)];
+  }
+  bool stays_unstamped(std::size_t path, bool is_transit) const {
+    return steering_ && steering_->shared_route == path &&
+           (is_transit || status_ == PairStatus::kLegacyEgress);
   }
   bool has_path(ByteView path_id) const;
   bool is_in_pair(std::size_t path) const { return (pair_mask_ >> path & 1U) != 0; }

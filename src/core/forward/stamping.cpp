@@ -48,6 +48,7 @@ Stamp stamp_for(ByteView ip_packet, TrailView trail, RouterId self, RouterId egr
   const std::optional<std::size_t> path = path_for(flow_hash(ip_packet), trail, self, egress, paths);
   if (!path) return {};
   const PathGroup& group = *paths.group(egress);
+  if (group.stays_unstamped(*path, trail.hops() != 0)) return {};
   return {group.id(*path), trail.hops() == 0 && group.is_in_pair(*path)};
 }
 

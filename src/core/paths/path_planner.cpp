@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/paths/member_choice.hpp"
+
 namespace plantain {
 namespace {
 
@@ -35,9 +37,15 @@ void PathPlanner::change_settings(PathSettings settings) {
   if (std::exchange(settings_, settings) != settings) twin_plans_.clear();
 }
 
+PathPlan PathPlanner::plan(NodeIndex egress, std::uint64_t effort, Separation separation) {
+  PathPlan plan = plan_by_lowest_ports(egress, effort, separation);
+  deal_members(graph_, settings_.max_paths, plan.paths);
+  return plan;
+}
+
 // Routers that hang off the same two neighbours at the same costs, as a site's edge routers do, are
 // twins: one's paths serve the other with the last edge changed.
-PathPlan PathPlanner::plan(NodeIndex egress, std::uint64_t effort, Separation separation) {
+PathPlan PathPlanner::plan_by_lowest_ports(NodeIndex egress, std::uint64_t effort, Separation separation) {
   if (!is_clean(tree_[egress].distance)) return {PairStatus::kNoDisjointPaths};
   const Approaches ways_in = approaches(egress);
   if (const auto twin = twin_plans_.find(ways_in); twin != twin_plans_.end()) {

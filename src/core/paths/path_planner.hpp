@@ -54,6 +54,7 @@ class PathPlanner {
     std::optional<RouteTree> tree;
   };
 
+  PathPlan plan_by_lowest_ports(NodeIndex egress, std::uint64_t effort, Separation separation);
   PathPlan plan_pair(NodeIndex egress, std::uint64_t effort, Separation separation);
   // Null if there is nothing to separate.
   PairSeparator* separator_for(Separation separation);

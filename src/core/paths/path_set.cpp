@@ -62,6 +62,23 @@ void PathSet::split_again(PathContext& context) {
   edited_ = needs_choice_ = true;
 }
 
+void PathSet::rename_bundle(EdgeIndex old_name, EdgeIndex name, PathContext& context) {
+  std::vector<EdgePath> renamed;
+  for (const Held& path : held_) {
+    if (std::ranges::count(path.edges, old_name) > 0)
+      std::ranges::replace(renamed.emplace_back(path.edges), old_name, name);
+  }
+  drop_if(context.stretches, [&](const Held& path) { return std::ranges::count(renamed, path.edges) > 0; });
+  for (Held& path : held_) {
+    path.compared = path.overlapping = 0;
+    const auto hop = std::ranges::find(path.edges, old_name);
+    if (hop == path.edges.end()) continue;
+    *hop = name;
+    path.split_and_encode(context);
+    edited_ = needs_choice_ = true;
+  }
+}
+
 void PathSet::clear(StretchBook& stretches) {
   drop_if(stretches, [](const Held&) { return true; });
 }

@@ -25,6 +25,8 @@ class PathSet {
   bool has_spares() const { return has_spares_; }
   // Follows a change of some router's mode.
   void split_again(PathContext& context);
+  // Its paths over `old_name` keep their flows.
+  void rename_bundle(EdgeIndex old_name, EdgeIndex name, PathContext& context);
   void follow_risk_groups() { needs_choice_ = true; }
   void follow_settings() { needs_choice_ = edited_ = has_new_settings_ = true; }
   // Drops the paths over links that the new shape lacks; the others can then be renumbered.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/routing/bundle.hpp"
+
 namespace plantain {
 namespace {
 
@@ -54,6 +56,7 @@ void PathStore::retarget(const Views& views) {
   const Views before = std::exchange(context_.views, views);
   follow_costs(before);
   follow_modes(before);
+  follow_bundles(*before[kLatest]);
   publish();
   expire_spares();
 }
@@ -125,6 +128,24 @@ void PathStore::follow_costs(const Views& before) {
     mark_stale(shape.id_of(shape.edges()[edge].to));
     if (shape.id_of(shape.edges()[edge].from) == self_) mark_all_stale();
   }
+}
+
+// Between legacy routers a path names a bundle by its lowest port, and is the same path under the next.
+void PathStore::follow_bundles(const Graph& before) {
+  const Graph& after = *latest();
+  bool has_renamed = false;
+  for (const EdgeIndex edge : edges_with_other_cost(before, after)) {
+    const EdgeIndex twin = lasting_twin(before, after, edge);
+    if (twin == kNoEdge) continue;
+    const EdgeIndex old_name = bundle_of(before, twin, Members::kWithSameLabels).front();
+    const EdgeIndex name = bundle_of(after, twin, Members::kWithSameLabels).front();
+    std::vector<RouterId> users;
+    if (name != old_name) for_each_user(old_name, [&](RouterId id) { users.push_back(id); });
+    for (const RouterId id : users)
+      edit_paths(id, [&](PathSet& paths) { paths.rename_bundle(old_name, name, context_); });
+    has_renamed |= !users.empty();
+  }
+  if (has_renamed) context_.stretches.judge_new(context_.views, nullptr);
 }
 
 void PathStore::follow_modes(const Views& before) {

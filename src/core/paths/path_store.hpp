@@ -49,6 +49,7 @@ class PathStore {
 
   Egress* find(RouterId id) const;
   void renumber(const Views& views);
+  void follow_bundles(const Graph& before);
   void follow_modes(const Views& before);
   void follow_costs(const Views& before);
   void expire_spares();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 namespace plantain {
 
@@ -30,6 +31,13 @@ GraphShape::GraphShape(std::vector<RouterId> routers, std::span<const Link> link
               [](const Edge& x, const Edge& y) { return x.port < y.port; });
   }
   for (Edge& edge : edges_) edge.reverse = edge_at(edge.to, static_cast<PortNumber>(edge.reverse));
+  has_twin_.resize(edges_.size());
+  std::vector<EdgeIndex> last_into(ids_.size(), kNoEdge);
+  for (EdgeIndex edge = 0; edge < edges_.size(); ++edge) {
+    const EdgeIndex earlier = std::exchange(last_into[edges_[edge].to], edge);
+    if (earlier != kNoEdge && edges_[earlier].from == edges_[edge].from)
+      has_twin_[earlier] = has_twin_[edge] = true;
+  }
   tags_ = EdgeLabels(*this, labels.tags);
   risk_groups_ = EdgeLabels(*this, labels.risk_groups);
   stock_routers_ = EdgeLabels(*this, labels.stock_routers);

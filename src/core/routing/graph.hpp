@@ -71,6 +71,8 @@ class GraphShape {
   // kNoEdge if there is none.
   EdgeIndex edge_at(Address link) const;
   EdgeIndex edge_at(NodeIndex node, PortNumber port) const;
+  // Whether another link joins the same two routers.
+  bool has_twin(EdgeIndex edge) const { return has_twin_[edge]; }
 
   const EdgeLabels& tags() const { return tags_; }
   const EdgeLabels& risk_groups() const { return risk_groups_; }
@@ -80,6 +82,7 @@ class GraphShape {
   std::vector<RouterId> ids_;
   std::vector<EdgeIndex> first_edge_;
   std::vector<Edge> edges_;
+  std::vector<bool> has_twin_;
   EdgeLabels tags_;
   EdgeLabels risk_groups_;
   EdgeLabels stock_routers_;

@@ -23,9 +23,12 @@ inline constexpr std::uint32_t kNamesAllPorts = 1 << 3;
 // It counts a drained router's drained link as two drains (rule T2).
 inline constexpr std::uint32_t kAddsDrains = 1 << 4;
 
+// Its bundles share flows (rule T13). It needs no other router, and only tells `show flow`.
+inline constexpr std::uint32_t kSharesBundles = 1 << 9;
+
 // Of this release. 0.8.0 has none.
 inline constexpr std::uint32_t kFeatures =
-    kStandbyLinks | kCarriesJumbos | kEndsItsWaits | kNamesAllPorts | kAddsDrains;
+    kStandbyLinks | kCarriesJumbos | kEndsItsWaits | kNamesAllPorts | kAddsDrains | kSharesBundles;
 
 inline std::uint32_t features_of(const Advert& first_part) {
   return ByteReader(first_part.item(AdvertItem::kFeatures)).read<std::uint32_t>();

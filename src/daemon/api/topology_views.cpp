@@ -232,6 +232,18 @@ Bytes TopologyViews::trail_from(RouterId ingress, RouterId egress) const {
 }
 
 json TopologyViews::flow(const Flow& flow, RouterId ingress, std::uint8_t dscp) const {
+  json result = routed_flow(flow, ingress, dscp);
+  json& path = result.at("path");
+  if (path.is_null()) return result;
+  take_members(flow_hash(flow), path);
+  const auto is_shared = [](const json& hop) { return hop.contains("bundle"); };
+  if (const char* unseen = unseen_in(flow);
+      unseen != nullptr && std::ranges::any_of(path.at("hops"), is_shared))
+    result["depends_on"] = unseen;
+  return result;
+}
+
+json TopologyViews::routed_flow(const Flow& flow, RouterId ingress, std::uint8_t dscp) const {
   const ForwardingTable& table = *snapshot_.table;
   const RouterId egress = egress_for(flow.destination, flow_hash(flow));
   const Bytes trail_bytes = trail_from(ingress, egress);
@@ -246,7 +258,8 @@ json TopologyViews::flow(const Flow& flow, RouterId ingress, std::uint8_t dscp) 
     result["depends_on"] = unseen;
   if (const RoutedClass* routed = routed_class(*table.paths, dscp)) {
     add_class_flow(*routed, flow, trail, egress, result);
-  } else if (const auto chosen = path_for(flow_hash(flow), trail, self(), egress, *table.paths)) {
+  } else if (const auto chosen = path_for(flow_hash(flow), trail, self(), egress, *table.paths);
+             chosen && !table.paths->group(egress)->stays_unstamped(*chosen, trail.hops() != 0)) {
     result["path"] = explicit_path(table.paths->paths(egress).at(*chosen));
   }
   return result;

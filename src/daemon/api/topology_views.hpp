@@ -36,6 +36,10 @@ class TopologyViews {
   nlohmann::json classes() const;
 
  private:
+  // With each bundle as routes name it.
+  nlohmann::json routed_flow(const Flow& flow, RouterId ingress, std::uint8_t dscp) const;
+  // Gives each hop over a bundle the flow's own port, and lists the bundle's.
+  void take_members(std::uint64_t flow_hash, nlohmann::json& path) const;
   static nlohmann::json names_on(EdgeIndex edge, const EdgeLabels& labels);
   RouterId egress_for(const IpAddress& address, std::uint64_t flow = 0) const;
   void add_prefixes(RouterId id, nlohmann::json& entry) const;

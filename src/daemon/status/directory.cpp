@@ -30,6 +30,7 @@ Directory::Directory(const TopologySnapshot& snapshot) : descriptions_(snapshot.
       whole.name = part.name;
       whole.withholding = part.withholding;
       entry.names_all_ports = (features_of(advert) & kNamesAllPorts) != 0;
+      entry.shares_bundles = (features_of(advert) & kSharesBundles) != 0;
     }
     if (advert.key().holds_links())
       std::ranges::copy(down_links_in(part), std::back_inserter(entry.down_links));

@@ -26,6 +26,7 @@ class Directory {
     std::set<PortNumber> standby;
     std::vector<DownLink> down_links;
     bool names_all_ports = false;
+    bool shares_bundles = false;
     bool reachable = false;
   };
 

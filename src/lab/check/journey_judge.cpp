@@ -57,6 +57,12 @@ bool JourneyJudge::was_upgraded(const Hop& hop) const {
          evidence_.timeline.router_at(hop.router, hop.time - kTimeToKill).mode == Mode::kMultipath;
 }
 
+bool JourneyJudge::keeps_to(const Hop& hop, ByteView path_id, std::size_t number) {
+  return hop.visit.out == stamped_ports_[number] ||
+         (names_a_bundle(path_id, number) && !was_upgraded(hop) &&
+          default_routes_.takes_bundle(hop, stamped_ports_[number]));
+}
+
 // The completed bit is not consulted: it excuses nothing.
 void JourneyJudge::judge_path(const Packet& packet) {
   ++exact_path_.checked;
@@ -81,8 +87,8 @@ void JourneyJudge::judge_path(const Packet& packet) {
         return blame(hop, "sent a downgraded packet by no default route, present or recent");
       if (!is_allowed) undecided_journey_ = packet.plan.id;
     }
-    left_path |=
-        number < stamped_ports_.size() ? hop.visit.out != stamped_ports_[number] : hop.forwards() && !is_open;
+    left_path = left_path || (number < stamped_ports_.size() ? !keeps_to(hop, journey.path_id, number)
+                                                             : hop.forwards() && !is_open);
     if (!left_path || hop.visit.marked_out) continue;
 
     // A legacy router cannot know, and older traces do not show the mark that it passes on.

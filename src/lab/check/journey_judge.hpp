@@ -16,6 +16,7 @@ class JourneyJudge {
  private:
   bool judge_revisits(const Packet& packet);
   void count_second_delivery(const Packet& packet);
+  bool keeps_to(const Hop& hop, ByteView path_id, std::size_t number);
   void judge_path(const Packet& packet);
   bool was_upgraded(const Hop& hop) const;
   bool lacks_records(const Packet& packet) const;

@@ -60,6 +60,14 @@ void read_stamped_ports(ByteView path_id, std::vector<PortNumber>& ports) {
   }
 }
 
+bool names_a_bundle(ByteView path_id, std::size_t hop) {
+  const auto is_legacy = [&](std::size_t each) {
+    const std::size_t bit = each * (path_id[1] % 8 + 2);
+    return each < path_id[0] && (path_id[2 + bit / 8] >> bit % 8) % 2 == 1;
+  };
+  return is_legacy(hop) && is_legacy(hop + 1);
+}
+
 template <typename Action>
 void JourneyStore::for_each_stored_visit(unsigned threads, Action action) {
   std::vector<std::pair<std::size_t, const LogView*>> logs;

@@ -42,6 +42,8 @@ struct Journey {
 
 // Reads the ports out of a path ID, as docs/wire-data.md lays it out. Empty if it is malformed.
 void read_stamped_ports(ByteView path_id, std::vector<PortNumber>& ports);
+// Whether the ID says that this hop and the next are both legacy routers'. Its port then names a bundle.
+bool names_a_bundle(ByteView path_id, std::size_t hop);
 // Whether default routes are to finish the path, after the ID's last port.
 inline bool is_open_id(ByteView path_id) { return path_id.size() > 1 && (path_id[1] & 8U) != 0; }
 

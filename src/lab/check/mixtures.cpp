@@ -25,8 +25,9 @@ class Search {
                                            : costs_[end.link][end.far().side].lowest;
                               })),
         mixtures_left_(max_mixtures) {
-    // A lower port wins a tie (T3).
-    for (const LinkIndex link : topology.links_of(source_).first(raw(port_at(topology, hop)) - 1)) {
+    // A lower port wins a tie (T3), and a bundle counts as its lowest (T13).
+    for (const LinkIndex link : topology.links_of(source_)) {
+      if (may_share_a_bundle(topology, costs_, hop, end_at(topology, link, source_))) break;
       std::uint64_t& cost = costs_[link][end_at(topology, link, source_).side].highest;
       cost -= cost > 0 && cost < kFar ? 1 : 0;
     }
@@ -103,6 +104,14 @@ std::vector<PortNumber> default_ports(const Topology& topology, const CostRanges
       ports[router] = topology.links()[*first].port_at(router);
   }
   return ports;
+}
+
+bool may_share_a_bundle(const Topology& topology, const CostRanges& costs, LinkEnd one, LinkEnd other) {
+  if (one.link == other.link) return true;
+  const CostRange& a = costs[one.link][one.side];
+  const CostRange& b = costs[other.link][other.side];
+  return router_at(topology, one.far()) == router_at(topology, other.far()) &&
+         std::max(a.lowest, b.lowest) <= std::min({a.highest, b.highest, kFar - 1});
 }
 
 std::optional<bool> begins_a_default_route(const Topology& topology, CostRanges costs, LinkEnd hop,

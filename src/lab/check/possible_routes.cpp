@@ -60,10 +60,33 @@ CostRange PossibleViews::true_range(LinkEnd end, Duration from, Duration to) con
   return range;
 }
 
+PossibleRoutes::Question PossibleRoutes::question_of(const Hop& hop, RouterIndex destination) const {
+  const std::optional<HeardViews::Period> heard = views_.heard().period_behind(hop.router, hop.time);
+  return {heard, heard ? 0 : hop.time / kTimeStep, destination};
+}
+
+bool PossibleRoutes::takes_bundle(const Hop& hop, PortNumber named) {
+  const std::optional<LinkIndex> link = topology_.link_at(hop.router, named);
+  if (!link || hop.link == kNoLink) return false;
+  const TopologyLink& one = topology_.links()[*link];
+  const TopologyLink& other = topology_.links()[hop.link];
+  if (!std::ranges::is_permutation(one.tags, other.tags) ||
+      !std::ranges::is_permutation(one.risk_groups, other.risk_groups))
+    return false;
+  if (bundled_.size() == kMostKept) bundled_.clear();
+  const Question question = question_of(hop, hop.router);
+  const auto [entry, is_new] = bundled_.try_emplace({question, *link, hop.link});
+  if (is_new) {
+    entry->second =
+        may_share_a_bundle(topology_, costs_for(question).by_link, end_at(topology_, *link, hop.router),
+                           end_at(topology_, hop.link, hop.router));
+  }
+  return entry->second;
+}
+
 std::optional<bool> PossibleRoutes::allows(const Hop& hop, RouterIndex destination) {
   if (known_.size() == kMostKept) known_.clear();
-  const std::optional<HeardViews::Period> heard = views_.heard().period_behind(hop.router, hop.time);
-  const Question question{heard, heard ? 0 : hop.time / kTimeStep, destination};
+  const Question question = question_of(hop, destination);
   const auto [entry, is_new] = known_.try_emplace(question);
   Answers& answers = entry->second;
   if (is_new) {

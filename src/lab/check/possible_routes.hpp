@@ -40,6 +40,8 @@ class PossibleRoutes {
 
   // Nothing if the search gave up.
   std::optional<bool> allows(const Hop& hop, RouterIndex destination);
+  // Whether the hop took a member of the bundle that this port names, with the same tags and risk groups.
+  bool takes_bundle(const Hop& hop, PortNumber named);
 
  private:
   // One router's own view, or else anyone's in a step of time.
@@ -57,12 +59,14 @@ class PossibleRoutes {
     std::map<LinkEnd, std::optional<bool>> searched;
   };
 
+  Question question_of(const Hop& hop, RouterIndex destination) const;
   PossibleViews::Costs costs_for(const Question& question) const;
 
   const Topology& topology_;
   int max_mixtures_;
   const PossibleViews& views_;
   std::map<Question, Answers> known_;
+  std::map<std::tuple<Question, LinkIndex, LinkIndex>, bool> bundled_;
 };
 
 }  // namespace plantain

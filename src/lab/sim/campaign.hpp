@@ -16,6 +16,7 @@ struct Campaign {
   unsigned jobs = 1;
   bool stop_at_failure = false;
   bool encrypt = false;
+  bool bundles = false;
 };
 
 struct CampaignTotals {

@@ -10,7 +10,7 @@
 namespace plantain::sim {
 
 // The simulator's own random streams, numbered clear of a scenario's.
-enum class Stage : std::uint8_t { kSchedule = 128, kHosts, kRun, kTransfers };
+enum class Stage : std::uint8_t { kSchedule = 128, kHosts, kRun, kTransfers, kBundles };
 inline Random random_for(std::uint64_t seed, Stage stage) { return Random(seed, raw(stage)); }
 
 template <typename Items>

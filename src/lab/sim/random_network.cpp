@@ -14,6 +14,7 @@ namespace {
 // A path must fit the trail even after the worst detour, so no drawn ring or ladder is longer.
 constexpr std::size_t kLongestChain = 130;
 constexpr std::size_t kHubPorts = 100;
+constexpr std::size_t kMostPorts = 128;
 
 // Routers `first` to `first + count - 1`.
 struct Block {
@@ -197,6 +198,31 @@ Topology draw_topology(Random& random, std::optional<std::size_t> routers) {
     topology.add_link(link);
   }
   return topology;
+}
+
+Topology draw_bundles(Random& random, const Topology& topology) {
+  std::vector<TopologyLink> links = topology.links();
+  std::vector<std::size_t> ports;
+  for (RouterIndex router = 0; router < topology.routers().size(); ++router)
+    ports.push_back(topology.links_of(router).size());
+  const double share = one_of(random, {0.1, 0.3, 1.0});
+  const std::size_t surely = random.below(links.size());
+  for (LinkIndex index = 0; index < topology.links().size(); ++index) {
+    if (index != surely && !random.chance(share)) continue;
+    const TopologyLink& first = topology.links()[index];
+    const bool takes_other_fibres = random.chance(0.5);
+    for (int more = one_of(random, {1, 1, 2, 3, 7}); more > 0; --more) {
+      if (std::max(++ports[first.a], ++ports[first.b]) > kMostPorts) break;
+      links.push_back(first);
+      if (takes_other_fibres) links.back().delay += std::chrono::microseconds(random.below(2'000));
+    }
+  }
+  // A bundle's ports need not be in a row.
+  random.shuffle(links);
+  Topology bundled(topology.name());
+  for (const TopologyRouter& router : topology.routers()) bundled.add_router(router);
+  for (const TopologyLink& link : links) bundled.add_link(link);
+  return bundled;
 }
 
 std::vector<Mode> draw_rollout(Random& random, const Topology& topology) {

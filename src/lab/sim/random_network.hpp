@@ -14,6 +14,9 @@ inline constexpr std::size_t kFewestRouters = 2;
 // Its name is its shape. Without `routers`, most have 4 to 16 and a few up to 130.
 Topology draw_topology(Random& random, std::optional<std::size_t> routers);
 
+// The same, with some links made into bundles of 2 to 8.
+Topology draw_bundles(Random& random, const Topology& topology);
+
 // None to all upgraded, scattered or in one cluster.
 std::vector<Mode> draw_rollout(Random& random, const Topology& topology);
 

@@ -71,10 +71,12 @@ void add_stalls(Random& random, Scenario& scenario) {
 
 }  // namespace
 
-Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers) {
+Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers, bool bundles) {
   Random random = random_for(seed, Stage::kSchedule);
   Scenario scenario{.topology = draw_topology(random, routers), .seed = seed};
   while (scenario.topology.links().empty()) scenario.topology = draw_topology(random, routers);
+  if (Random own = random_for(seed, Stage::kBundles); bundles)
+    scenario.topology = draw_bundles(own, scenario.topology);
   scenario.modes = draw_rollout(random, scenario.topology);
   scenario.traffic = draw_traffic(random, scenario.modes);
   scenario.mtu = one_of<std::uint16_t>(random, {1500, 1500, kMinMtu, 9000});

@@ -55,8 +55,30 @@ bool RouteWatch::could_be_shortest(RouterId router, PortNumber port) const {
   return by_port != kUnusable && by_port <= RouteTree(highest, hop.from)[*end].distance;
 }
 
+// Where a route names a bundle, any member will do (rule T13).
 bool RouteWatch::allows(const PacketEvent& event) const {
-  const PortNumber port = event.out_port;
+  if (allows(event, event.out_port)) return true;
+  const Address taken{table_->self, event.out_port};
+  const EdgeIndex edge = latest_ ? latest_->shape->edge_at(taken) : kNoEdge;
+  if (edge == kNoEdge || event.to.router == table_->self) return false;
+  const GraphShape& shape = *latest_->shape;
+  const auto recent_costs = [&](EdgeIndex each) {
+    std::vector<Cost> costs{latest_->costs[each]};
+    for (const FormerCost& past : past_) costs.push_back(past.edge == each ? past.cost : costs.front());
+    return costs;
+  };
+  const Edge& ends = shape.edges()[edge];
+  const std::vector<Cost> own = recent_costs(edge);
+  for (EdgeIndex named = shape.first_edge(ends.from); named < shape.end_edge(ends.from); ++named) {
+    if (shape.edges()[named].to == ends.to &&
+        std::ranges::find_first_of(own, recent_costs(named)) != own.end() &&
+        allows(event, shape.edges()[named].port))
+      return true;
+  }
+  return false;
+}
+
+bool RouteWatch::allows(const PacketEvent& event, PortNumber port) const {
   if (port == PortNumber::kNone || (table_->fast_reroute && event.is_rerouted)) return true;
   if (event.is_completed_here) return true;
   if (event.to.port == PortNumber::kNone || event.mark_out != Downgrade::kNone)

@@ -29,6 +29,7 @@ class RouteWatch {
     Instant replaced;
   };
 
+  bool allows(const PacketEvent& event, PortNumber port) const;
   bool could_be_shortest(RouterId router, PortNumber port) const;
 
   const std::set<Address>* troubled_;

@@ -62,8 +62,10 @@ std::string hop_list(const Json& hops, const std::string& last) {
   for (std::size_t hop = 0; hop < hops.size(); ++hop) {
     const bool opens = is_legacy(hop) && (hop == 0 || !is_legacy(hop - 1));
     const bool closes = is_legacy(hop) && !is_legacy(hop + 1);
-    text += fmt::format("{}{}:{}{} ", opens ? "[" : "", router_name(hops[hop].at("router")),
-                        cell(hops[hop].at("port")), closes ? "]" : "");
+    const auto bundle = hops[hop].value("bundle", std::vector<int>{});
+    text += fmt::format(
+        "{}{}:{}{}{} ", opens ? "[" : "", router_name(hops[hop].at("router")), cell(hops[hop].at("port")),
+        bundle.empty() ? "" : fmt::format("{{{}}}", fmt::join(bundle, ",")), closes ? "]" : "");
     const auto stock_routers = hops[hop].value("stock_routers", std::vector<std::string>{});
     if (!stock_routers.empty()) text += printable(fmt::format("({}) ", fmt::join(stock_routers, " ")));
   }

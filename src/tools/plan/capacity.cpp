@@ -11,7 +11,7 @@ CapacityModel::CapacityModel(const Topology& topology, const Graph& graph, const
                              std::size_t samples, std::span<const LargeFlow> flows, Progress progress)
     : views_(topology),
       capacities_(edge_capacities(topology, *graph.shape)),
-      plain_(plain_loads(graph, traffic)),
+      plain_(plain_loads(graph, traffic, capacities_)),
       pairs_(sample_pairs(graph, traffic, plain_.by_default, capacities_, samples)),
       progress_(std::move(progress)) {
   set_apart(flows, pairs_);

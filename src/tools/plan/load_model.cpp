@@ -9,6 +9,7 @@
 #include "core/balance/link_pricer.hpp"
 #include "core/balance/price_scale.hpp"
 #include "lab/scenario/scenario.hpp"
+#include "tools/plan/bundle_shares.hpp"
 #include "tools/plan/steering_routers.hpp"
 
 namespace plantain {
@@ -40,15 +41,14 @@ struct LoadModel::State {
   std::size_t routers() const { return graph->shape->node_count(); }
 
   void carry(NodeIndex from, NodeIndex egress, std::vector<double>& sums) {
-    steering.carry(from, egress, demands[egress][from],
-                   [&](EdgeSpan trail, const Route* stamped, double amount) {
-                     for (const EdgeIndex edge : trail) {
-                       sums[edge] += amount;
-                       in_transit[egress][graph->shape->edges()[edge].to] += amount;
-                     }
-                     for (const EdgeIndex edge : stamped != nullptr ? EdgeSpan(stamped->edges) : EdgeSpan())
-                       sums[edge] += amount;
-                   });
+    steering.carry(
+        from, egress, demands[egress][from], [&](EdgeSpan trail, const Route* stamped, double amount) {
+          const auto add = [&](EdgeIndex edge, double share) { sums[edge] += share * amount; };
+          for (const EdgeIndex edge : trail) in_transit[egress][graph->shape->edges()[edge].to] += amount;
+          bundles.for_each_edge(trail, trail.size(), add);
+          if (stamped != nullptr)
+            bundles.for_each_edge(stamped->edges, unstamped_hops(trail, stamped) - trail.size(), add);
+        });
   }
 
   // By edge, as a share of all traffic.
@@ -104,6 +104,7 @@ struct LoadModel::State {
   std::vector<std::vector<double>> demands;     // By egress, then by source.
   std::vector<std::vector<double>> in_transit;  // Likewise: what came unstamped in the last tick.
   SteeringRouters steering{graph, {}, settings.paths, settings.threads, settings.has_any_ends};
+  BundleShares bundles{*graph, capacities};
   std::vector<EdgeIndex> risen;  // The edges whose price rose in the last tick, in order.
   Instant now{};
 
@@ -145,6 +146,7 @@ void LoadModel::set_load(double load) { state_->load = load; }
 void LoadModel::change(GraphPtr graph) {
   state_->graph = std::move(graph);
   state_->steering.change(state_->graph);
+  state_->bundles = BundleShares(*state_->graph, state_->capacities);
 }
 
 LoadTick LoadModel::tick() {

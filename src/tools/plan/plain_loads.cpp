@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "common/base/parallel.hpp"
 #include "core/paths/ball.hpp"
@@ -70,18 +71,36 @@ std::vector<double> importance_of(const EdgeLoads& loads, std::span<const double
 
 }  // namespace
 
-PlainLoads plain_loads(const Graph& graph, const TrafficMatrix& traffic) {
+PlainLoads plain_loads(const Graph& graph, const TrafficMatrix& traffic, std::span<const double> capacities) {
   PlainLoads loads{EdgeLoads(graph.costs.size()), EdgeLoads(graph.costs.size())};
   std::vector<PlainLoads> parts(kParts, loads);
   for_each_egress(graph, [&](std::size_t part, NodeIndex egress, const Ball& ball) {
     add_loads(graph, traffic, egress, ball, parts[part]);
   });
+  const BundleShares bundles(graph, capacities);
   for (const PlainLoads& part : parts) {
-    std::ranges::transform(loads.by_default, part.by_default, loads.by_default.begin(), std::plus());
+    for (EdgeIndex edge = 0; edge < part.by_default.size(); ++edge) {
+      bundles.for_each_edge({&edge, 1}, 1, [&](EdgeIndex member, double share) {
+        loads.by_default[member] += share * part.by_default[edge];
+      });
+    }
     std::ranges::transform(loads.by_ecmp, part.by_ecmp, loads.by_ecmp.begin(), std::plus());
     loads.routed += part.routed;
   }
   return loads;
+}
+
+std::vector<SampledPair> split(std::vector<SampledPair> flows, const BundleShares& bundles) {
+  std::vector<SampledPair> parts;
+  for (SampledPair& flow : flows) {
+    const double whole = flow.share;
+    for (auto& [route, share] : bundles.split(flow.route, std::exchange(flow.unstamped, {}))) {
+      flow.route = std::move(route);
+      flow.share = whole * share;
+      parts.push_back(flow);
+    }
+  }
+  return parts;
 }
 
 void set_apart(std::span<const LargeFlow> flows, std::vector<SampledPair>& pairs) {
@@ -91,7 +110,7 @@ void set_apart(std::span<const LargeFlow> flows, std::vector<SampledPair>& pairs
     if (pair == pairs.end()) continue;
     const double share = std::min(flow.share, pair->share);
     pair->share -= share;
-    pairs.push_back({flow.from, flow.to, share, pair->route, true});
+    pairs.push_back({flow.from, flow.to, share, pair->route, true, 1, pair->unstamped});
   }
 }
 
@@ -120,7 +139,8 @@ std::vector<SampledPair> sample_pairs(const Graph& graph, const TrafficMatrix& t
       due -= 1;
       EdgePath route{hop};
       while (edges[route.back()].to != egress) route.push_back(next_hops[edges[route.back()].to]);
-      parts[part].push_back({from, egress, share / chance, std::move(route)});
+      const std::size_t hops = route.size();
+      parts[part].push_back({from, egress, share / chance, std::move(route), false, 1, hops});
     }
   });
   std::vector<SampledPair> pairs;

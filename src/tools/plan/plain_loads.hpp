@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "core/paths/edge_path.hpp"
+#include "tools/plan/bundle_shares.hpp"
 #include "tools/plan/traffic_matrix.hpp"
 
 namespace plantain {
@@ -16,7 +16,7 @@ struct PlainLoads {
   double routed = 0;  // The share of all traffic that has a route.
 };
 
-PlainLoads plain_loads(const Graph& graph, const TrafficMatrix& traffic);
+PlainLoads plain_loads(const Graph& graph, const TrafficMatrix& traffic, std::span<const double> capacities);
 
 struct SampledPair {
   NodeIndex from = 0;
@@ -25,7 +25,11 @@ struct SampledPair {
   EdgePath route;    // The default one.
   bool is_one_flow = false;
   double room = 1;  // That a unit of it needs on a link.
+  UnstampedHops unstamped;
 };
+
+// The same traffic, by routes of single links.
+std::vector<SampledPair> split(std::vector<SampledPair> flows, const BundleShares& bundles);
 
 // Of all traffic. Smaller flows are taken to be finely divisible.
 inline constexpr double kShareOfLargeFlow = 0.001;

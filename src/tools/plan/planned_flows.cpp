@@ -14,12 +14,13 @@ std::vector<SampledPair> planned_flows(const Graph& graph, std::span<const Deman
   std::vector<SampledPair> flows;
   for (const Demand& demand : demands) {
     const NodeIndex egress = demand.to;
-    const auto add = [&](double mbps, EdgeSpan path) {
+    const auto add = [&](double mbps, EdgeSpan path, std::size_t unstamped = 0) {
       flows.push_back({.from = source,
                        .to = egress,
                        .share = mbps,
                        .route = {path.begin(), path.end()},
-                       .room = room_needed(demand.packet_bytes, graph, path)});
+                       .room = room_needed(demand.packet_bytes, graph, path),
+                       .unstamped = unstamped});
     };
     if (tree[egress].hops > kMaxHops) {
       add(demand.mbps, {});
@@ -31,7 +32,7 @@ std::vector<SampledPair> planned_flows(const Graph& graph, std::span<const Deman
       plan = planner->plan(egress, kFirstEffort, Separation::kThorough);
     }
     if (plan.paths.empty()) {
-      add(demand.mbps, tree.route_to(*graph.shape, egress));
+      add(demand.mbps, tree.route_to(*graph.shape, egress), tree[egress].hops);
       continue;
     }
     std::vector<Carrier> carriers;

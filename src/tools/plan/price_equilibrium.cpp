@@ -44,11 +44,15 @@ struct Way {
   double length = 0;  // In units of price.
   double room = 1;    // That a unit of its traffic needs.
   double amount = 0;
+  UnstampedHops unstamped;  // Of `path`.
 
   template <typename Visit>
-  void for_each_edge(const Visit& visit) const {
-    for (const EdgeIndex edge : path) visit(edge, partner.empty() ? 1 : 1 - kLeastShare);
-    for (const EdgeIndex edge : partner) visit(edge, kLeastShare);
+  void for_each_edge(const BundleShares& bundles, const Visit& visit) const {
+    const double on_path = partner.empty() ? 1 : 1 - kLeastShare;
+    bundles.for_each_edge(path, unstamped,
+                          [&](EdgeIndex edge, double share) { visit(edge, share * on_path); });
+    bundles.for_each_edge(partner, 0,
+                          [&](EdgeIndex edge, double share) { visit(edge, share * kLeastShare); });
   }
 };
 
@@ -65,12 +69,14 @@ class Market {
       : graph_(graph),
         views_(views),
         capacities_(capacities),
+        bundles_(graph, capacities),
         pairs_(pairs),
         loads_(std::move(loads)),
         choices_(pairs.size()),
         shifts_(loads_.size()) {
     for (std::size_t pair = 0; pair < pairs.size(); ++pair) {
-      choices_[pair].ways.push_back({.path = pairs[pair].route, .amount = pairs[pair].share});
+      choices_[pair].ways.push_back(
+          {.path = pairs[pair].route, .amount = pairs[pair].share, .unstamped = pairs[pair].unstamped});
       choices_[pair].stamp_hop = next_upgraded_hop(pair, 0);
     }
   }
@@ -78,10 +84,11 @@ class Market {
   void spread_pairs() {
     for_each_stamper(std::vector(pairs_.size(), true),
                      [this](NodeIndex source, std::span<const std::size_t> own) { plan_pairs(source, own); });
-    for (const Choices& choices : choices_) {
-      const Way& way = choices.ways[0];
+    for (Choices& choices : choices_) {
+      Way& way = choices.ways[0];
       if (way.partner.empty()) continue;
-      add_load({way.path}, -way.amount);
+      add_load({.path = way.path, .unstamped = way.unstamped}, -way.amount);
+      if (way.unstamped) way.unstamped = 0;
       add_load(way, way.amount);
     }
   }
@@ -102,8 +109,13 @@ class Market {
       for (const Way& way : choices_[pair].ways) {
         if (way.amount > 0) {
           const double floor = way.partner.empty() ? 0 : kLeastShare * way.amount;
-          flows.push_back({.share = way.amount - floor, .route = way.path, .room = pairs_[pair].room});
-          if (floor > 0) flows.push_back({.share = floor, .route = way.partner, .room = pairs_[pair].room});
+          flows.push_back({.share = way.amount - floor,
+                           .route = way.path,
+                           .room = pairs_[pair].room,
+                           .unstamped = way.unstamped});
+          if (floor > 0)
+            flows.push_back(
+                {.share = floor, .route = way.partner, .room = pairs_[pair].room, .unstamped = 0});
         }
       }
     }
@@ -151,7 +163,7 @@ class Market {
     for (std::size_t pair = 0; pair < pairs_.size(); ++pair) {
       if (choices_[pair].stamp_hop == pairs_[pair].route.size()) continue;
       for (const Way& way : choices_[pair].ways)
-        way.for_each_edge([&](EdgeIndex edge, double part) {
+        way.for_each_edge(bundles_, [&](EdgeIndex edge, double part) {
           paid[pair] += part * way.amount * now[edge] * now[edge] / capacities_[edge];
         });
     }
@@ -241,7 +253,8 @@ class Market {
     if (!found || is_barred) return;
 
     Way way{.path = {trail.begin(), trail.end()},
-            .partner = found->partner.empty() ? choices.ways[0].partner : found->partner};
+            .partner = found->partner.empty() ? choices.ways[0].partner : found->partner,
+            .unstamped = trail.size()};
     way.path.insert(way.path.end(), found->best.begin(), found->best.end());
     way.length = static_cast<double>(clean_cost(view, found->best) - clean_cost(view, found->default_route)) /
                  search.cost_per_price();
@@ -271,21 +284,22 @@ class Market {
 
   double burden(const Way& way) const {
     double sum = way.length;
-    way.for_each_edge([&](EdgeIndex edge, double part) { sum += part * price(edge); });
+    way.for_each_edge(bundles_, [&](EdgeIndex edge, double part) { sum += part * price(edge); });
     return sum;
   }
 
   void add_load(const Way& way, double amount) {
-    way.for_each_edge([&](EdgeIndex edge, double part) { loads_[edge] += part * amount * way.room; });
+    way.for_each_edge(bundles_,
+                      [&](EdgeIndex edge, double part) { loads_[edge] += part * amount * way.room; });
   }
 
   // How fast the two burdens can draw together as traffic moves from one way to the other.
   double stiffness(const Way& from, const Way& to) {
-    from.for_each_edge([&](EdgeIndex edge, double part) { shifts_[edge] -= part; });
-    to.for_each_edge([&](EdgeIndex edge, double part) { shifts_[edge] += part; });
+    from.for_each_edge(bundles_, [&](EdgeIndex edge, double part) { shifts_[edge] -= part; });
+    to.for_each_edge(bundles_, [&](EdgeIndex edge, double part) { shifts_[edge] += part; });
     double sum = 0;
     for (const Way* way : {&from, &to}) {
-      way->for_each_edge([&](EdgeIndex edge, double) {
+      way->for_each_edge(bundles_, [&](EdgeIndex edge, double) {
         const double shift = std::exchange(shifts_[edge], 0);
         sum += shift * shift / capacities_[edge];
       });
@@ -320,6 +334,7 @@ class Market {
   const OwnViews& views_;
   const PathSettings settings_;
   std::span<const double> capacities_;
+  BundleShares bundles_;
   std::span<const SampledPair> pairs_;
   EdgeLoads loads_;
   std::vector<Choices> choices_;  // By pair.

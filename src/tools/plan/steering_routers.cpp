@@ -5,6 +5,7 @@
 
 #include "common/base/parallel.hpp"
 #include "core/balance/balancer.hpp"
+#include "core/balance/bundle_prices.hpp"
 #include "core/forward/stamping.hpp"
 
 namespace plantain {
@@ -65,21 +66,29 @@ SteeringRouters::Routes SteeringRouters::routes_of(NodeIndex from, NodeIndex egr
   const PathGroup* group = sources_[from]->table->group(graph_->shape->id_of(egress));
   if (!has_any_ends_ && graph_->modes[egress] == Mode::kLegacy) group = nullptr;
   for (const PathInfo& path : group != nullptr ? group->paths_without_hops() : std::vector<PathInfo>{})
-    routes.push_back({completed(edges_of(path.id, *graph_->shape, from), from, egress), path.share,
-                      path.transit_share, path.id.size()});
+    routes.push_back(
+        {completed(edges_of(path.id, *graph_->shape, from), from, egress),
+         path.share,
+         path.transit_share,
+         path.id.size(),
+         {group->stays_unstamped(routes.size(), false), group->stays_unstamped(routes.size(), true)}});
   const bool has_paths = !routes.empty();
   if (has_paths && group->moves_transit()) return routes;
   const EdgePath route = completed({}, from, egress);
   auto known = std::ranges::find(routes, route, &Route::edges);
   if (known == routes.end()) known = routes.insert(known, {route, has_paths ? 0.0 : 1.0});
   known->transit_share = 1;
+  known->stays_unstamped[1] = true;
   return routes;
 }
 
 void SteeringRouters::advance(const LoadReports& news, Instant now, NoteChange note_change) {
+  LoadReports heard;
+  for (const auto& [origin, report] : news)
+    heard.emplace_back(origin, with_bundles_as_one(report, origin, *graph_));
   in_parallel(threads_, routers(), [&](unsigned, std::size_t router) {
     if (!sources_[router]) return;
-    for (const auto& [origin, report] : news) sources_[router]->balancer.hear(origin, report);
+    for (const auto& [origin, report] : heard) sources_[router]->balancer.hear(origin, report);
     run(router, now, note_change);
   });
   is_changed_ = false;

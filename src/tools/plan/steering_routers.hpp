@@ -19,6 +19,8 @@ class SteeringRouters {
     double own_share = 0;
     double transit_share = 0;
     std::size_t id_bytes = 0;
+    // Whether the router's own flows, and those in transit, take it with no ID.
+    std::array<bool, 2> stays_unstamped{true, true};
   };
   using Routes = std::vector<Route>;
   // It is called on any thread, but on one at a time for each router.
@@ -57,5 +59,11 @@ class SteeringRouters {
   std::vector<std::vector<EdgeIndex>> next_hops_;  // By egress, then by router.
   std::vector<std::unique_ptr<Source>> sources_;   // Null for a legacy router.
 };
+
+// Of what SteeringRouters::carry() visits.
+inline std::size_t unstamped_hops(EdgeSpan trail, const SteeringRouters::Route* stamped) {
+  return trail.size() +
+         (stamped != nullptr && stamped->stays_unstamped[!trail.empty()] ? stamped->edges.size() : 0);
+}
 
 }  // namespace plantain

@@ -123,6 +123,7 @@ void add_steered_flows(const SteeringRouters& routers, const Demand& demand,
                     flow.route.insert(flow.route.end(), stamped->edges.begin(), stamped->edges.end());
                   flow.room = room_needed(demand.packet_bytes, flow.route.size(),
                                           stamped != nullptr ? stamped->id_bytes : 0);
+                  flow.unstamped = unstamped_hops(trail, stamped);
                 });
 }
 
@@ -150,8 +151,9 @@ WhatIf::WhatIf(const Topology& topology, std::vector<Mode> modes, std::span<cons
     room_.push_back(has_headers ? share_for_records(mtu) * pace_for(mbps * 1e6 / 8) * 8 / 1e6 : mbps);
   }
   for (const Demand& demand : demands) demands_[demand.from].push_back(demand);
+  const BundleShares bundles(graph_, capacities_);
   in_parallel(usable_cores(), flows_.size(), [&](unsigned, std::size_t source) {
-    flows_[source] = planned_flows(views_.of(source, graph_), demands_[source]);
+    flows_[source] = split(planned_flows(views_.of(source, graph_), demands_[source]), bundles);
   });
 }
 
@@ -168,6 +170,7 @@ WhatIf::Routing WhatIf::route_without(std::span<const Failure> failures) const {
       }
     }
   }
+  const BundleShares bundles(routing.graph, capacities_);
   for (std::size_t source = 0; source < flows_.size(); ++source) {
     std::set<RouterIndex> touched;
     for (const SampledPair& flow : flows_[source]) {
@@ -182,7 +185,8 @@ WhatIf::Routing WhatIf::route_without(std::span<const Failure> failures) const {
     std::vector<Demand> broken;
     std::ranges::copy_if(demands_[source], std::back_inserter(broken),
                          [&](const Demand& demand) { return touched.contains(demand.to); });
-    add_all(routing.replanned.emplace_back(planned_flows(views_.of(source, routing.graph), broken)),
+    add_all(routing.replanned.emplace_back(
+                split(planned_flows(views_.of(source, routing.graph), broken), bundles)),
             routing.flows);
   }
 
@@ -204,6 +208,7 @@ void WhatIf::balance(Routing& routing, Effort effort) const {
   Throughput& sums = routing.throughput;
   SteeringRouters steering(std::make_shared<Graph>(routing.graph), views_, {}, effort.threads);
   PricingRouters pricing(routing.graph, capacities_);
+  const BundleShares bundles(routing.graph, capacities_);
   std::vector<SampledPair> steered;
   std::vector<double> losses;
   std::vector<Throughput> late_states;
@@ -216,6 +221,7 @@ void WhatIf::balance(Routing& routing, Effort effort) const {
       for (const std::vector<Demand>& own : demands_) {
         for (const Demand& demand : own) add_steered_flows(steering, demand, steered);
       }
+      steered = split(std::move(steered), bundles);
       Flows flows;
       add_all(steered, flows);
       carry(std::move(flows), room_, sums);
@@ -247,6 +253,7 @@ void WhatIf::estimate(Routing& routing, SteerUntil until) const {
     flow.share *= flow.room;
   }
   SteeredFlows steered = steer_by_prices(routing.graph, views_, room_, std::move(loads), crowded, until);
+  steered.flows = split(std::move(steered.flows), BundleShares(routing.graph, capacities_));
   for (SampledPair& flow : steered.flows) flow.share /= flow.room;
   Flows flows;
   add_all(steered.flows, flows);

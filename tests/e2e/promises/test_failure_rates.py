@@ -15,6 +15,7 @@ pytestmark = [pytest.mark.big, pytest.mark.simulated]
 # Failures among the runs that each test plays.
 DRAWN = 10
 DRAWN_WITH_TRANSFERS = 31
+DRAWN_WITH_BUNDLES = 2
 SAVED = 301
 IMPAIRMENTS = 1
 
@@ -36,8 +37,9 @@ def assert_no_more_than_by_chance(failures, usual):
 
 
 @pytest.mark.parametrize(("options", "usual"),
-                         [((10000,), DRAWN), ((1000, "--transfers"), DRAWN_WITH_TRANSFERS)],
-                         ids=["open loop", "with transfers"])
+                         [((10000,), DRAWN), ((1000, "--transfers"), DRAWN_WITH_TRANSFERS),
+                          ((2000, "--bundles"), DRAWN_WITH_BUNDLES)],
+                         ids=["open loop", "with transfers", "with bundles"])
 def test_drawn_schedules_fail_no_more_often(plantain, options, usual):
     output = plantain("sim", "--random", *options, check=False, timeout=3600).stdout
     summary = re.search(rf"^{options[0]} schedules: (\d+) failed, (\d+) could", output, re.M)

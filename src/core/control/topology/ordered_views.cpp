@@ -7,6 +7,7 @@
 
 #include "core/linkstate/link_advice.hpp"
 #include "core/paths/graph_change.hpp"
+#include "core/routing/bundle.hpp"
 
 namespace plantain {
 namespace {
@@ -143,8 +144,9 @@ bool OrderedViews::schedule(Pending& change, Instant after_others, Instant now, 
   if (now < change.next_step && !follows_others) return false;
   change.next_step = change.learned + timers_.settling();
   change.next_install = kNever;
-  const bool settles =
-      now >= std::max(change.next_step, may_settle_at_) || (!change.urgent && leads_to_cut_off(change));
+  const bool settles = now >= std::max(change.next_step, may_settle_at_) ||
+                       (!change.urgent && leads_to_cut_off(change)) ||
+                       lasting_twin(*settled_, *latest_, change.edge) != kNoEdge;
   const auto install = [&](const RoutedView& view, Instant earliest, Instant at,
                            std::vector<EdgeIndex>& edges) {
     if (view.graph.costs[change.edge] == latest_->costs[change.edge]) return;

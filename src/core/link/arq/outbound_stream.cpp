@@ -375,7 +375,7 @@ void OutboundStream::return_spanning(std::uint64_t first, bool is_undelivered, I
 
 void OutboundStream::hand_back(ByteView record, Duration kept, bool is_undelivered) {
   if (!is_undelivered) record = record.first(std::min(record.size(), ReturnedRecord::kStartBytes));
-  returned_.push_back({{record.begin(), record.end()}, kept, is_undelivered});
+  returned_.push_back({{record.begin(), record.end()}, kept, is_undelivered, port_});
 }
 
 // The earlier pieces of a record stay for as long as a later one may be withdrawn.

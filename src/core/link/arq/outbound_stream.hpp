@@ -27,13 +27,15 @@ struct ReturnedRecord {
   Bytes bytes;
   Duration kept{};
   bool is_undelivered =
-      false;  // Proved so. Otherwise the neighbour may have it, and it must go nowhere else.
+      false;          // Proved so. Otherwise the neighbour may have it, and it must go nowhere else.
+  PortNumber port{};  // Of the link. The trail may name its bundle.
 };
 
 class OutboundStream {
  public:
-  OutboundStream(std::size_t datagram_size, std::size_t block_bytes, std::vector<ReturnedRecord>& returned)
-      : buffer_(block_bytes), bundler_(buffer_, datagram_size), returned_(returned) {}
+  OutboundStream(std::size_t datagram_size, std::size_t block_bytes, std::vector<ReturnedRecord>& returned,
+                 PortNumber port)
+      : buffer_(block_bytes), bundler_(buffer_, datagram_size), returned_(returned), port_(port) {}
 
   Bundler& bundler() { return bundler_; }
   SizeWatch& sizes() { return sizes_; }
@@ -143,6 +145,7 @@ class OutboundStream {
   SendBuffer buffer_;
   Bundler bundler_;
   std::vector<ReturnedRecord>& returned_;
+  PortNumber port_;
 
   // unresolved_ <= examined_ + 1 <= next_queued_ <= buffer_.end().
   std::uint64_t unresolved_ = 1;

@@ -20,13 +20,14 @@ LinkQueues::LinkQueues(LinkContext& context, const LinkSession& session)
     : context_(context),
       rates_(session),
       backlog_(session),
+      port_(session.port),
       datagram_size_(session.datagram_capacity),
       shared_(session.shared) {}
 
 ClassQueue& LinkQueues::make(TrafficClass traffic_class) {
   const std::size_t block_bytes = std::max(context_.settings.burst_bytes, datagram_size_);
   std::unique_ptr<ClassQueue>& queue = queues_[raw(traffic_class)];
-  queue.reset(new ClassQueue{{datagram_size_, block_bytes, context_.returned},
+  queue.reset(new ClassQueue{{datagram_size_, block_bytes, context_.returned, port_},
                              traffic_class,
                              Pacer(shared_->class_free_at[raw(traffic_class)])});
   return *queue;

@@ -80,6 +80,7 @@ class LinkQueues {
   LinkContext& context_;
   SharedRates rates_;
   SharedBacklog backlog_;
+  PortNumber port_;
   std::size_t datagram_size_;
   std::array<std::unique_ptr<ClassQueue>, kTrafficClasses> queues_;
   ClassTurns turns_;

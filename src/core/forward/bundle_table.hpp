@@ -1,0 +1,37 @@
+// One router's bundles, and which member a flow takes (rule T13). Immutable.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "core/link/base/link_terms.hpp"
+#include "core/routing/bundle.hpp"
+
+namespace plantain {
+
+class BundleTable {
+ public:
+  // `capacity_of` gives 0 for a port that states none.
+  BundleTable(const Graph& graph, NodeIndex router, absl::FunctionRef<double(PortNumber)> capacity_of);
+
+  bool empty() const { return bundles_.empty(); }
+  bool is_member(PortNumber port) const { return place_[0][raw(port)] != 0; }
+  // `port` itself if it is in no bundle. With `next_routers`, only a member that can send is taken.
+  PortNumber member_for(std::uint64_t flow_hash, PortNumber port, Members members,
+                        const NextRouters* next_routers = nullptr) const;
+
+ private:
+  struct Member {
+    PortNumber port{};
+    std::uint64_t seed = 0;
+    double weight = 0;  // 0 where all weigh the same.
+  };
+
+  void add(const GraphShape& shape, const Bundle& bundle, Members members,
+           absl::FunctionRef<double(PortNumber)> capacity_of);
+
+  std::vector<std::vector<Member>> bundles_;
+  // By Members and port: one more than the index of its bundle, or 0.
+  std::array<std::array<std::uint8_t, kPortSlots>, 2> place_{};
+};
+
+}  // namespace plantain
