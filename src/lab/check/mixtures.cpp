@@ -62,7 +62,9 @@ class Search {
         const LinkEnd end = end_at(topology_, link, router);
         const CostRange& range = costs_[link][end.side];
         const RouterIndex next = router_at(topology_, end.far());
-        if (seen[next] || !can_win(next, best[router] + range.lowest)) continue;
+        const std::uint64_t so_far = best[router] + range.lowest;
+        // A router that was seen may yet be reached for less, by a link that `best` took to be dear.
+        if ((seen[next] && so_far >= best[next]) || !can_win(next, so_far)) continue;
         if (range.lowest < range.highest) {
           uncertain.push_back(end);
         } else {

@@ -55,7 +55,7 @@ CampaignTotals run_campaign(const Campaign& campaign, const ScheduleObserver& ob
     while (started < campaign.schedules && !(campaign.stop_at_failure && totals.broken > 0)) {
       const std::uint64_t seed = campaign.first_seed + started++;
       lock.unlock();
-      Scenario scenario = draw_scenario(seed, campaign.routers);
+      Scenario scenario = draw_scenario(seed, campaign.routers, campaign.restarts);
       if (campaign.transfers) add_transfers(scenario);
       const Outcome outcome = try_scenario(scenario, campaign.encrypt);
       lock.lock();

@@ -13,6 +13,7 @@ struct Campaign {
   std::uint64_t schedules = 1;
   std::optional<std::size_t> routers;
   bool transfers = false;
+  bool restarts = false;
   unsigned jobs = 1;
   bool stop_at_failure = false;
   bool encrypt = false;

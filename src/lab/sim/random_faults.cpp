@@ -268,6 +268,13 @@ constexpr std::array<Plot, 12> kPlots{{
     {&Episode::rolling_upgrade, 2},
 }};
 
+constexpr std::array<Plot, 4> kRestartPlots{{
+    {&Episode::power_failure, 2},
+    {&Episode::restart_loop, 3},
+    {&Episode::amnesia, 1},
+    {&Episode::rolling_upgrade, 1},
+}};
+
 std::vector<Event> some_failures(Random& random, std::vector<Event> events) {
   std::erase_if(events, [](const Event& event) {
     return event.kind != EventKind::kLinkDown && event.kind != EventKind::kLinkCut &&
@@ -280,12 +287,17 @@ std::vector<Event> some_failures(Random& random, std::vector<Event> events) {
 
 }  // namespace
 
-std::vector<Event> draw_burst(Random& random, const Topology& topology, Duration start) {
+std::vector<Event> draw_burst(Random& random, const Topology& topology, Duration start, bool with_restarts) {
   std::vector<Event> events;
-  for (std::size_t left = 1 + random.below(3); left > 0; --left) {
-    Episode episode(random, topology, start + any_scale_between(random, 1ms, 300ms), events);
-    (episode.*pick_weighted(random, kPlots).write)();
-  }
+  const auto add_episodes = [&](const auto& plots, Duration latest) {
+    for (std::size_t left = 1 + random.below(3); left > 0; --left) {
+      Episode episode(random, topology, start + any_scale_between(random, 1ms, latest), events);
+      (episode.*pick_weighted(random, plots).write)();
+    }
+  };
+  add_episodes(kPlots, 300ms);
+  // Late enough for some to meet the repairs of the others, and the costs that routers still remember.
+  if (with_restarts) add_episodes(kRestartPlots, 2s);
   for (const Event& failure : some_failures(random, events)) {
     Episode(random, topology, start, events).surge_after(failure);
   }

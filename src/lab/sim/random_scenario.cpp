@@ -71,7 +71,7 @@ void add_stalls(Random& random, Scenario& scenario) {
 
 }  // namespace
 
-Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers) {
+Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers, bool with_restarts) {
   Random random = random_for(seed, Stage::kSchedule);
   Scenario scenario{.topology = draw_topology(random, routers), .seed = seed};
   while (scenario.topology.links().empty()) scenario.topology = draw_topology(random, routers);
@@ -81,7 +81,7 @@ Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers) {
 
   NetworkState state(scenario);
   for (int bursts_left = random.chance(0.5) ? 2 : 1; bursts_left > 0; --bursts_left) {
-    for (Event event : draw_burst(random, scenario.topology, scenario.duration)) {
+    for (Event event : draw_burst(random, scenario.topology, scenario.duration, with_restarts)) {
       if (!makes_sense(event, state)) continue;
       if (event.at < kTimeToProveRate) leave_room(event.impairment, scenario.traffic);
       state.apply(event);

@@ -83,9 +83,10 @@ void print_failure(const SimOptions& options, const Scenario& scenario, const si
   const char* const sim = options.campaign.encrypt ? "sim --encrypt" : "sim";
   if (options.save.empty()) {
     const auto routers = options.campaign.routers;
-    fmt::print("  replay: plantain {} --random 1 --seed {}{}{} --save DIR\n", sim, scenario.seed,
+    fmt::print("  replay: plantain {} --random 1 --seed {}{}{}{} --save DIR\n", sim, scenario.seed,
                routers ? fmt::format(" --routers {}", *routers) : "",
-               options.campaign.transfers ? " --transfers" : "");
+               options.campaign.transfers ? " --transfers" : "",
+               options.campaign.restarts ? " --restarts" : "");
   } else {
     fmt::print("  replay: plantain {} --rough {}\n", sim, save(options.save, scenario).string());
   }
@@ -130,6 +131,9 @@ void define_random(CLI::App& command, SimOptions& options, CLI::Option* scenario
   command
       .add_flag("--transfers", options.campaign.transfers,
                 "Give links capacities, and TCP-like flows that fill some")
+      ->needs(random);
+  command
+      .add_flag("--restarts", options.campaign.restarts, "Add restarts of routers to every burst of faults")
       ->needs(random);
   command.add_option("--jobs", options.campaign.jobs, "Threads (default: one for each core)")
       ->check(CLI::Range(1U, kMaxJobs))

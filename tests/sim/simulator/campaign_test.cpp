@@ -40,6 +40,17 @@ TEST(Campaign, AFixedSetOfSchedulesTestsEveryPromiseAndHardlyAnyFails) {
   }
 }
 
+TEST(Campaign, SchedulesThatAreDenseInRestartsAreSafe) {
+  const auto expect_restart = [](const Scenario& scenario, const Outcome& outcome,
+                                 const CampaignTotals& totals) {
+    EXPECT_GT(std::ranges::count(scenario.events, EventKind::kRestart, &Event::kind), 0) << scenario.seed;
+    expect_safe(scenario, outcome, totals);
+  };
+  EXPECT_EQ(
+      run_campaign({.schedules = 30, .restarts = true, .jobs = usable_cores()}, expect_restart).schedules,
+      30);
+}
+
 TEST(Campaign, AHubWithJumboLinksAndStockBuffersSuspectsNoHealthyLink) {
   const Outcome outcome = run_rough(draw_scenario(4080086));
   EXPECT_EQ(outcome.verdict(), Verdict::kHeld) << failure_text(outcome);
