@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "common/base/mixing.hpp"
+
 namespace plantain {
 namespace {
 
@@ -28,8 +30,8 @@ Duration time_for(std::size_t bytes, double mbps) {
 }  // namespace
 
 TwoEnds::End::End(TwoEnds& pair, int index, unsigned worker_count, std::uint64_t capabilities,
-                  std::size_t datagram_size)
-    : links(make_workers(worker_count)), due(worker_count), pair_(pair), index_(index) {
+                  std::size_t datagram_size, StrandUse strands)
+    : links(make_workers(worker_count, strands)), due(worker_count), pair_(pair), index_(index) {
   terms = {std::make_shared<LinkSession>(LinkSession{.epoch = 1,
                                                      .port = kPort,
                                                      .neighbor = RouterId(2 - index),
@@ -41,10 +43,11 @@ TwoEnds::End::End(TwoEnds& pair, int index, unsigned worker_count, std::uint64_t
   use_key(1);
 }
 
-Links& TwoEnds::End::make_workers(unsigned count) {
+Links& TwoEnds::End::make_workers(unsigned count, StrandUse strands) {
   LinkShell& shell = *this;
   for (unsigned worker = 0; worker < count; ++worker)
-    workers.emplace_back(LinkSettings{worker, count}, shell, drops, incomplete, malformed);
+    workers.emplace_back(LinkSettings{.worker = worker, .workers = count, .strands = strands}, shell, drops,
+                         incomplete, malformed);
   return workers.front();
 }
 
@@ -66,17 +69,23 @@ void TwoEnds::End::use_key(std::uint8_t id) {
   install();
 }
 
-void TwoEnds::End::send(const LinkSession& /*link*/, ByteView datagrams, std::size_t segment_size,
+void TwoEnds::End::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
                         std::uint8_t tos) {
+  send_by(Strand::kOwn, link, datagrams, segment_size, tos);
+}
+
+void TwoEnds::End::send_by(Strand strand, const LinkSession& /*link*/, ByteView datagrams,
+                           std::size_t segment_size, std::uint8_t tos) {
   last_sent.assign(datagrams.begin(), datagrams.end());
-  pair_.carry(index_, datagrams, segment_size, tos);
+  pair_.carry(index_, strand, datagrams, segment_size, tos);
 }
 
 TwoEnds::TwoEnds(std::uint64_t seed, std::array<unsigned, 2> workers, std::uint64_t capabilities,
-                 std::size_t datagram_size)
+                 std::size_t datagram_size, StrandUse strands)
     : random(seed),
-      ends{End(*this, 0, workers[0], capabilities, datagram_size),
-           End(*this, 1, workers[1], capabilities, datagram_size)} {
+      ends{End(*this, 0, workers[0], capabilities, datagram_size, strands),
+           End(*this, 1, workers[1], capabilities, datagram_size, strands)},
+      hash_seed_(seed * kStrands) {
   run_for(50ms);
 }
 
@@ -102,8 +111,13 @@ std::optional<Instant> TwoEnds::pass(Fibre& fibre, ByteView datagram, std::uint8
   return std::max(ready, fibre.free_at) + shaped;
 }
 
-void TwoEnds::carry(int from, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) {
-  Fibre& fibre = ends[from].fibre;
+void TwoEnds::carry(int from, Strand strand, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) {
+  Fibre& whole = ends[from].fibre;
+  const bool is_from_other_port = strand != Strand::kOwn;
+  whole.sends_from_other_ports += is_from_other_port ? 1 : 0;
+  if (is_from_other_port && whole.refuses_other_ports) return;
+  Fibre& fibre =
+      whole.members.empty() ? whole : whole.members[mixed(hash_seed_ + raw(strand)) % whole.members.size()];
   ++fibre.sends;
   if (datagrams.size() > fibre.largest_burst && !(fibre.spares_burst && fibre.spares_burst()))
     datagrams = datagrams.first(fibre.burst_survivors * segment_size);
@@ -113,7 +127,8 @@ void TwoEnds::carry(int from, ByteView datagrams, std::size_t segment_size, std:
     const std::size_t body = hash_of(body_of(datagram));
     reused_a_nonce |=
         bodies.try_emplace({from, header.key, header.kind, header.counter}, body).first->second != body;
-    const std::optional<Instant> leaves = pass(fibre, datagram, tos);
+    const std::optional<Instant> leaves =
+        fibre.is_fair && is_from_other_port && datagram.size() < 100 ? now : pass(fibre, datagram, tos);
     if (!leaves) return;
     for (int copies = 1 + random.chance(fibre.duplicate); copies > 0; --copies) {
       const Duration held = !random.chance(fibre.reorder) ? 0ms
@@ -147,6 +162,7 @@ void TwoEnds::send(std::size_t size, std::uint8_t tos, int from) {
 void TwoEnds::send_by(unsigned worker, std::size_t size, std::uint8_t tos, int from) {
   unqueued_[from].push_back(packets.size());
   packets.push_back({.sent = now, .tos = tos, .size = size, .from = from, .worker = worker});
+  if (flows > 1) packets.back().flow = random.below(flows);
   if (now >= ends[from].paused_until) enqueue_packets(from);
 }
 
@@ -166,6 +182,7 @@ void TwoEnds::queue(std::uint32_t number) {
   worker.set_time(now + end.clock_lead);
   ClassQueue* queue = worker.at(kPort)->queue_for(record, tos);
   packets[number].was_refused = queue == nullptr;
+  if (queue != nullptr) queue->stream.use_strand(strand_of(mixed(packets[number].flow)));
   if (queue != nullptr) worker.at(kPort)->send(*queue, record, {RouterId{1}, kPort}, tos);
   end.due[packets[number].worker] = now;
 }

@@ -39,6 +39,13 @@ struct Fibre {
   Duration class_bucket = 50ms;
   Duration class_queue{};  // Makes it a shaper.
 
+  // Makes it a LAG: the source port picks one of these in its place.
+  std::vector<Fibre> members;
+  bool is_fair =
+      false;  // Small datagrams from other ports pass its queue, as a sparse flow's do in fq_codel.
+  bool refuses_other_ports = false;
+
+  std::size_t sends_from_other_ports = 0;
   Instant free_at{};
   std::array<Instant, kTrafficClasses> class_free_at{};
   std::size_t bytes_offered = 0;
@@ -60,12 +67,13 @@ class TwoEnds {
     Duration delay{};
     int from = 0;
     unsigned worker = 0;
+    std::uint64_t flow = 0;
   };
 
   class End final : LinkShell {
    public:
     End(TwoEnds& pair, int index, unsigned worker_count, std::uint64_t capabilities,
-        std::size_t datagram_size);
+        std::size_t datagram_size, StrandUse strands);
 
     CounterSet<DatagramDrop> drops;
     Counter incomplete;
@@ -95,10 +103,12 @@ class TwoEnds {
     std::uint64_t gauge(LinkGauge gauge) const { return figures().gauges(gauge); }
 
    private:
-    Links& make_workers(unsigned count);
+    Links& make_workers(unsigned count, StrandUse strands);
     LinkFigures figures() const;
     void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
               std::uint8_t tos) override;
+    void send_by(Strand strand, const LinkSession& link, ByteView datagrams, std::size_t segment_size,
+                 std::uint8_t tos) override;
     void judge(const LinkVerdict& verdict) override { verdicts.emplace_back(pair_.now, verdict); }
 
     TwoEnds& pair_;
@@ -106,7 +116,8 @@ class TwoEnds {
   };
 
   explicit TwoEnds(std::uint64_t seed = 1, std::array<unsigned, 2> workers = {1, 1},
-                   std::uint64_t capabilities = kCapabilities, std::size_t datagram_size = 1472);
+                   std::uint64_t capabilities = kCapabilities, std::size_t datagram_size = 1472,
+                   StrandUse strands = StrandUse::kNone);
 
   // By any of that end's workers.
   void send(std::size_t size, std::uint8_t tos = 0, int from = 0);
@@ -129,6 +140,7 @@ class TwoEnds {
   std::vector<Packet> packets;
   // What is taken back has no other way, and is sent again.
   bool is_only_way = true;
+  std::uint64_t flows = 1;  // That packets are drawn from.
   // How long a report takes by another way. Without it there is none.
   std::optional<Duration> detour;
   // Under each (end, key, kind, counter), a hash of the body. Two different datagrams there would share a
@@ -152,11 +164,12 @@ class TwoEnds {
   void enqueue_packets(int index);
   void take_returned(Links& worker);
   void queue(std::uint32_t number);
-  void carry(int from, ByteView datagrams, std::size_t segment_size, std::uint8_t tos);
+  void carry(int from, Strand strand, ByteView datagrams, std::size_t segment_size, std::uint8_t tos);
   // When it leaves the fibre's queue, unless it is lost.
   std::optional<Instant> pass(Fibre& fibre, ByteView datagram, std::uint8_t tos);
   Packet& packet_in(ByteView bytes);
 
+  std::uint64_t hash_seed_;
   DelayLine<Flight> in_flight_;
   std::array<std::deque<Flight>, 2> unread_;
   std::array<Instant, 2> next_read_{};

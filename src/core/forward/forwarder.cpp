@@ -17,6 +17,7 @@
 #include "core/forward/report_courier.hpp"
 #include "core/forward/sender_signals.hpp"
 #include "core/forward/stamping.hpp"
+#include "core/forward/strand_sorter.hpp"
 #include "core/link/links.hpp"
 #include "core/wire/capabilities.hpp"
 
@@ -53,6 +54,7 @@ class Forwarder::Engine {
                counters_.packet_drops[PacketDrop::kMalformedRecord]) {}
 
   void install(const ForwardingTable& table) {
+    sorter_.flush();
     const bool same_ports = table.ports == table_.ports;
     const bool same_routes = table.routes == table_.routes && table.failed_links == table_.failed_links;
     const auto old_routes = table_.routes;
@@ -84,8 +86,8 @@ class Forwarder::Engine {
     });
     if (now >= waiting_due_) review_waiting(now);
     const Instant order_due = order_.age(now, take_ordered_);
-    Instant due = links_.advance();
-    while (route_returned()) due = links_.advance();
+    Instant due = advance_links();
+    while (route_returned()) due = advance_links();
     return std::min({due, held_.empty() && waiting_.empty() ? kNever : now + kLookInterval, edge_.age(now),
                      fragments_.age(now), order_due});
   }
@@ -471,11 +473,21 @@ class Forwarder::Engine {
     }
     if (!account_for(record, arrival, decision)) return;
     counters_.passed_on.add(is_customers && arrival.port != PortNumber::kNone);
-    if (settings_.links.has_strands) {
-      const bool has_flow = is_customers && ip_packet_size(record.payload) != 0;
-      queue->stream.bundler().use_strand(has_flow ? strand_of(flow_hash(record.payload)) : Strand::kOwn);
-    }
-    links_.at(decision.port)->send(*queue, record, {table_.self, in_trail}, tos);
+    DataLink* const link = links_.at(decision.port);
+    if (queue->stream.has_strands())
+      return send_by_strand(record, {link, queue, {table_.self, in_trail}, {}, tos});
+    link->send(*queue, record, {table_.self, in_trail}, tos);
+  }
+
+  [[gnu::noinline]] void send_by_strand(Record record, StrandSorter::Order order) {
+    if (record.header.kind == RecordKind::kIpPacket && ip_packet_size(record.payload) != 0)
+      order.strand = strand_of(flow_hash(record.payload));
+    sorter_.add(record, order);
+  }
+
+  Instant advance_links() {
+    sorter_.flush();
+    return links_.advance();
   }
 
   bool is_bundled(PortNumber port) const { return table_.bundles && table_.bundles->is_member(port); }
@@ -640,6 +652,7 @@ class Forwarder::Engine {
   const std::function<void(ByteView, const Crossing&)> take_ordered_ =
       std::bind_front(&Engine::take_record, this, false);
   Departures departures_;
+  StrandSorter sorter_;
   SenderSignals signals_;
   // With their egresses. They leave later, since one may arise while the held packets are being sifted.
   std::vector<std::pair<RouterId, Bytes>> errors_;

@@ -298,6 +298,10 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   OutboundStream::Progress progress = queue.stream.acknowledge(ack, monitor_.silence.round_trip(), now);
   if (!was_sample_resolved && is_ecn_sample_resolved() && ecn_.sample()->first > ack.fence)
     ecn_.note_sample_arrived();
+  if (progress.has_found_lag) {
+    monitor_.rate->lift_pace();
+    monitor_.forgive_losses();
+  }
   if (is_detoured) return;
   progress.delivery.header_bytes = progress.arrived * overhead();
   progress.delivery.report_bytes = std::exchange(report_bytes_, 0);

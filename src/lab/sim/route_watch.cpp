@@ -64,7 +64,7 @@ bool RouteWatch::allows(const PacketEvent& event) const {
   const GraphShape& shape = *latest_->shape;
   const auto recent_costs = [&](EdgeIndex each) {
     std::vector<Cost> costs{latest_->costs[each]};
-    for (const FormerCost& past : past_) costs.push_back(past.edge == each ? past.cost : costs.front());
+    for (const PastCost& past : past_) costs.push_back(past.edge == each ? past.cost : costs.front());
     return costs;
   };
   const Edge& ends = shape.edges()[edge];

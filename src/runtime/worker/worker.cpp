@@ -45,6 +45,11 @@ bool roams_on_some_link(const PortTable& ports) {
       ports, [](const LinkTerms& terms) { return terms.session && terms.session->is_roaming_end; });
 }
 
+StrandUse strand_use(const DataPlaneSettings& settings) {
+  if (settings.is_beside_igp) return StrandUse::kAlways;
+  return is_loopback(settings.listen.address) ? StrandUse::kNone : StrandUse::kOverLag;
+}
+
 }  // namespace
 
 Worker::Worker(const DataPlaneSettings& settings, unsigned index, const RewireWorker& rewire,
@@ -52,11 +57,10 @@ Worker::Worker(const DataPlaneSettings& settings, unsigned index, const RewireWo
     : settings_(settings),
       wiring_(wire(index, rewire)),
       access_(settings, index, counters_),
-      forwarder_(
-          {.links = {.worker = index, .workers = settings.workers, .has_strands = settings.is_beside_igp},
-           .observer = wiring_.observer.get(),
-           .legacy_routing = wiring_.legacy_routing},
-          *this),
+      forwarder_({.links = {.worker = index, .workers = settings.workers, .strands = strand_use(settings)},
+                  .observer = wiring_.observer.get(),
+                  .legacy_routing = wiring_.legacy_routing},
+                 *this),
       batch_(settings.udp_gro ? kCoalescedBatch : kPlainBatch, kLongestMessage, Senders::kIgnored),
       mail_(mail),
       tasks_(mail.tasks[index]),

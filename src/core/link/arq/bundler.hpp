@@ -2,6 +2,8 @@
 // the acknowledgement and the tag are written when a datagram first leaves.
 #pragma once
 
+#include <utility>
+
 #include "core/link/arq/send_buffer.hpp"
 #include "core/wire/data_record.hpp"
 #include "core/wire/datagram.hpp"
@@ -32,6 +34,15 @@ class Bundler {
     if (strand == strand_) return;
     close();
     strand_ = strand;
+  }
+
+  // A datagram with no record.
+  void add_empty(Strand strand, Instant now) {
+    close();
+    const Strand before = std::exchange(strand_, strand);
+    open({}, 0, now);
+    use_strand(before);
+    close();
   }
 
   // Appends the record with `hop` added to its trail. The result must be within kMaxRecordSize.

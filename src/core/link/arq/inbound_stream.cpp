@@ -14,6 +14,13 @@ void InboundStream::note_overtaken(std::uint64_t last) {
   overtaken_ = last;
 }
 
+void InboundStream::note_interleaved(Instant now) {
+  constexpr unsigned kMany = 64;
+  if (!are_repairs_told_ || ++interleaved_ < kMany) return;
+  interleaved_ = 0;
+  if (now < std::exchange(counted_from_, now) + kReviewInterval) interleaved_until_ = now + kReviewInterval;
+}
+
 void InboundStream::note_copy(std::uint64_t counter, Transmission transmission, bool is_accepted) {
   if (!are_repairs_told_) return suspected_.note_refused(counter);
   if (transmission == Transmission::kRepair) return needless_.note_repair(counter, is_accepted);

@@ -52,12 +52,15 @@ class InboundStream {
                                  Instant now) {
     const bool is_next = counter == arrivals_.highest() + 1;
     // The sender needs news of a gap at once, and so does one that repeats what has come.
-    const bool is_urgent = !is_next || ++unacknowledged_ >= kMostUnacknowledged;
+    const bool is_urgent =
+        (!is_next && now >= interleaved_until_) || ++unacknowledged_ >= kMostUnacknowledged;
     report_due_ = std::min(report_due_, is_urgent ? now : now + kAcknowledgementDelay);
     if (gap_before(counter) > 0) note_overtaken(counter - 1);
     if (counter > arrivals_.highest()) last_advance_ = now;
+    const bool is_overtaken = counter < arrivals_.highest();
     const std::optional<Duration> delay = arrivals_.accept(counter, arrived);
     is_latest_a_repair_ = transmission == Transmission::kRepair;
+    if (is_overtaken && delay && !is_latest_a_repair_) note_interleaved(now);
     if (!delay || is_latest_a_repair_) note_copy(counter, transmission, delay.has_value());
     return delay;
   }
@@ -125,6 +128,7 @@ class InboundStream {
   static constexpr unsigned kMostUnacknowledged = 192;
 
   void note_overtaken(std::uint64_t last);
+  void note_interleaved(Instant now);
   void note_copy(std::uint64_t counter, Transmission transmission, bool is_accepted);
   void note_acknowledged() {
     report_due_ = kNever;
@@ -143,6 +147,10 @@ class InboundStream {
   std::uint64_t overtaken_ = 0;  // The highest counter that was ever missed.
   Instant last_advance_{};       // When the stream was last known to have come so far.
   Instant last_poll_{};
+  // Gaps are no news while a LAG's members keep overtaking each other (rule L14).
+  Instant interleaved_until_{};
+  Instant counted_from_{};
+  unsigned interleaved_ = 0;
   std::uint32_t dropped_here_ = 0;
   PollAnswer answer_;
   bool is_polled_ = false;

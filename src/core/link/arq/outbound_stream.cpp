@@ -13,6 +13,8 @@ constexpr std::size_t kMostDatagramsInBurst = 64;  // The kernel's limit for UDP
 constexpr std::size_t kCrowd = 16;
 // An egress allows for shorter waits without being told.
 constexpr Duration kLongWait = 50ms;
+// Only a pace keeps a datagram so long.
+constexpr Duration kBacklog = 10ms;
 
 // A crowd that has overflowed a short queue would do so in every round trip, so its next try is spread over
 // one.
@@ -57,6 +59,8 @@ class Verdicts {
 
   explicit Verdicts(const Acknowledgement& ack) : ack_(ack), gap_(ack.gaps.begin()) {}
 
+  void rewind() { gap_ = ack_.gaps.begin(); }
+
   Verdict of(std::uint64_t counter) {
     if (counter < ack_.highest && counter >= ack_.highest - ack_.undescribed) return kUnknown;
     while (gap_ != ack_.gaps.end() && gap_->last < counter) ++gap_;
@@ -81,6 +85,15 @@ Instant OutboundStream::waits_since() {
   return buffer_[lost_.empty() ? next_queued_ : lost_.front()].begun;
 }
 
+Strand OutboundStream::port_for(std::uint64_t counter) const {
+  const KeptDatagram& datagram = buffer_[counter];
+  if (datagram.attempts == 0) return strands_.place_of(datagram.strand);
+  // What overflowed one member would do so again.
+  if (counter < first_in_strands_ && has_strands()) return strand_of(counter + datagram.attempts);
+  // Every other repair takes the way of the polls, which is known to work.
+  return datagram.attempts % 2 == 0 ? Strand::kOwn : strands_.place_of(datagram.strand);
+}
+
 OutboundStream::Burst OutboundStream::take_burst(
     double most_bytes, bool closed_only, Instant now,
     absl::FunctionRef<void(std::uint64_t counter, const KeptDatagram&)> seal) {
@@ -91,9 +104,7 @@ OutboundStream::Burst OutboundStream::take_burst(
   for (std::uint64_t counter = burst.is_repair ? lost_.front() : next_queued_;; ++counter) {
     if (counter + 1 == buffer_.end()) bundler_.close();
     KeptDatagram& datagram = buffer_[counter];
-    // Every other repair takes the way of the polls, which is known to work.
-    const bool takes_own = burst.is_repair && datagram.attempts % 2 == 0;
-    const Strand strand = takes_own ? Strand::kOwn : strands_.place_of(datagram.strand);
+    const Strand strand = port_for(counter);
     if (burst.count == 0) {
       burst.datagrams = {datagram.bytes, 0};
       burst.segment_size = datagram.size;
@@ -104,6 +115,8 @@ OutboundStream::Burst OutboundStream::take_burst(
     }
     if (datagram.attempts == 0 && now - datagram.begun >= kLongWait) flag_as_delayed(datagram);
     seal(counter, datagram);
+    if (strand != Strand::kOwn && !delays_) delays_ = std::make_unique<StrandDelays>();
+    datagram.port = strand;
     datagram.state = State::kInFlight;
     datagram.sent = now;
     ++datagram.attempts;
@@ -166,54 +179,116 @@ OutboundStream::Progress OutboundStream::acknowledge(const Acknowledgement& ack,
   if (is_unresolved(ack.highest) && buffer_[ack.highest].attempts == 1) {
     const Instant sent = buffer_[ack.highest].sent;
     answered_ = std::max(answered_, sent);
-    if (ack.arrival.is_known())
+    if (ack.arrival.is_known() && !lag_.is_scout(ack.highest))
       progress.transit = {sent, ack.arrival.microseconds, ack.arrival.held_microseconds * 1us,
                           buffer_[ack.highest].odometer};
   }
   Verdicts verdicts(ack);
-  const std::uint64_t examined_before = examined_;
+  bool was_missing = true;
   const auto resolve = [&](std::uint64_t counter) {
     if (!is_unresolved(counter)) return true;
     const Verdicts::Verdict verdict = verdicts.of(counter);
     if (verdict == Verdicts::kRefused) withdraw(counter, true, now);
     if (verdict != Verdicts::kAccepted) return verdict == Verdicts::kRefused;
     KeptDatagram& datagram = buffer_[counter];
-    datagram.state = State::kAccepted;
-    progress.delivery.bytes += datagram.size;
-    ++progress.arrived;
-    ++progress.delivery.datagrams;
-    progress.delivery.overtaken += datagram.attempts == 1 && counter <= examined_before;
+    note_accepted(counter, progress, now);
+    if (datagram.attempts == 1 && was_missing) {
+      ++progress.delivery.overtaken;
+      lag_.note_reordering(counter, now);
+    }
     if (datagram.attempts > 1 && now - datagram.sent < round_trip / 2) {
       ++progress.late;
       ++progress.delivery.overtaken;
       ++duplicates_foreseen_;
     }
-    sizes_.note_accepted(datagram.size);
-    if (datagram.witnesses > 0 && datagram.attempts == 1)
-      bursts_.note_accepted(datagram.witnesses, datagram.sent);
-    progress.answered = std::max(progress.answered.value_or(Instant{}), datagram.sent);
     return true;
   };
   std::erase_if(missing_, resolve);
+  was_missing = false;
+  if (!overtaken_.empty()) verdicts.rewind();
+  std::erase_if(overtaken_, [&](std::uint64_t counter) {
+    if (!is_unresolved(counter)) return true;
+    if (!resolve(counter)) return false;
+    count_fate(counter, false, progress.delivery);
+    return true;
+  });
   for (const std::uint64_t last = ack.undescribed > 0 ? described : std::max(ack.highest, ack.fence);
        examined_ < last;) {
     const bool is_missing = !resolve(++examined_);
     note_examined(is_missing, progress.delivery);
   }
   if (ack.undescribed > 0) resolve(ack.highest);
+  if (delays_) count_overtaken(progress.delivery);
+  if (strand_use_ == StrandUse::kOverLag) look_for_lag(progress, now);
   if (takes_up_offer) take_back_queued(now);
   drop_resolved();
   return progress;
 }
 
+void OutboundStream::note_accepted(std::uint64_t counter, Progress& progress, Instant now) {
+  KeptDatagram& datagram = buffer_[counter];
+  datagram.state = State::kAccepted;
+  progress.delivery.bytes += datagram.size;
+  ++progress.arrived;
+  ++progress.delivery.datagrams;
+  progress.answered = std::max(progress.answered.value_or(Instant{}), datagram.sent);
+  sizes_.note_accepted(datagram.size);
+  if (datagram.attempts != 1) return;
+  if (datagram.witnesses > 0) bursts_.note_accepted(datagram.witnesses, datagram.sent);
+  if (!delays_) return;
+  delays_->note_accepted(datagram.port, counter, datagram.sent, now);
+  lag_.is_scout(counter) ? lag_.note_scout_accepted(counter, now)
+                         : lag_.note_accepted(datagram.port, counter, datagram.size, now);
+}
+
 void OutboundStream::note_examined(bool is_missing, Delivery& delivery) {
   if (buffer_[examined_].attempts == 0) return;  // It was withdrawn from the queue.
-  const Instant sent = buffer_[examined_].sent;
+  is_missing&& delays_ ? overtaken_.push_back(examined_) : count_fate(examined_, is_missing, delivery);
+}
+
+void OutboundStream::count_overtaken(Delivery& delivery) {
+  std::erase_if(overtaken_, [&](std::uint64_t counter) {
+    if (!is_unresolved(counter)) return true;
+    const KeptDatagram& datagram = buffer_[counter];
+    if (lag_.is_scout(counter)) {
+      lag_.note_scout_overtaken(counter, reported_);
+    } else if (delays_->is_late(datagram.port, datagram.sent)) {
+      strands_.note_missing(datagram.strand, datagram.sent, counter, next_queued_);
+    }
+    if (!delays_->is_overdue(datagram.port, counter, datagram.sent, reported_)) return false;
+    // A scout is never repaired, and a firewall that refuses it is no fault of the link.
+    lag_.is_scout(counter) ? withdraw(counter, false, reported_) : count_fate(counter, true, delivery);
+    return true;
+  });
+}
+
+// Rule L14.
+void OutboundStream::look_for_lag(Progress& progress, Instant now) {
+  if (progress.transit) lag_.note_transit(*progress.transit, now);
+  const bool had_strands = has_strands();
+  const bool is_held_back = queue_delay(now) >= kBacklog;
+  lag_.review(overtaken_.empty() ? examined_ + 1 : overtaken_.front(), progress.delivery.bytes, is_held_back,
+              now);
+  if (had_strands != has_strands()) bundler_.use_strand(Strand::kOwn);
+  if (has_strands() && !had_strands) {
+    take_back_queued(now);  // It is all of one strand.
+    first_in_strands_ = next_queued_;
+  }
+  progress.has_found_lag = has_strands() && (!had_strands || unresolved_ < first_in_strands_);
+  if (!lag_.wants_scouts(buffer_.end(), is_held_back, now) || examined_ + 1 >= next_queued_) return;
+  lag_.begin_scouting(buffer_.end(), now);
+  for (unsigned scout = 0; scout < LagDetector::kScouts; ++scout) bundler_.add_empty(lag_.next_port(), now);
+}
+
+void OutboundStream::count_fate(std::uint64_t counter, bool is_missing, Delivery& delivery) {
+  const Instant sent = buffer_[counter].sent;
   delivery.first_sent = std::min(delivery.first_sent, sent);
+  if (is_missing) missing_.insert(std::ranges::upper_bound(missing_, counter), counter);
+  if (counter < first_in_strands_) return;  // It tells only of one member.
   ++(is_missing ? delivery.missing : delivery.in_time);
   if (!is_missing) return;
-  missing_.push_back(examined_);
-  strands_.note_missing(buffer_[examined_].strand, sent, examined_, next_queued_);
+  strands_.note_missing(buffer_[counter].strand, sent, counter, next_queued_);
+  lag_.note_missing(buffer_[counter].port, reported_);
   delivery.first_lost = std::min(delivery.first_lost, sent);
 }
 
@@ -246,6 +321,7 @@ std::optional<OutboundStream::PollOutcome> OutboundStream::note_answer(const Pol
   while (ack.undescribed == 0 && examined_ + 1 < next_queued_ && buffer_[examined_ + 1].sent < sent) {
     if (is_unresolved(++examined_)) note_examined(true, outcome.delivery);
   }
+  if (delays_) count_overtaken(outcome.delivery);
   return outcome;
 }
 
@@ -268,13 +344,14 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Dura
   for (const std::uint64_t counter : missing_) {
     if (counter <= fence_ || !is_unresolved(counter) || buffer_[counter].state != State::kInFlight) continue;
     KeptDatagram& datagram = buffer_[counter];
+    const Instant due = datagram.sent + wait + lag_of(datagram);
     if (datagram.sent > answered_) {
       review.unanswered = std::min(review.unanswered, datagram.sent);
-    } else if (reported_ < datagram.sent + wait && now < datagram.sent + wait + hold) {
-      review.next = std::min(review.next, datagram.sent + wait + hold);
+    } else if (reported_ < due && now < due + hold) {
+      review.next = std::min(review.next, due + hold);
     } else if (const Duration scatter = scatter_of(counter, datagram, wait);
-               scatter > 0ns && now < datagram.sent + wait + scatter) {
-      review.next = std::min(review.next, datagram.sent + wait + scatter);
+               scatter > 0ns && now < due + scatter) {
+      review.next = std::min(review.next, due + scatter);
     } else if (note_lost(datagram, review, now); repairs && datagram.attempts < kMostAttempts) {
       datagram.state = State::kLost;
       lost_.push_back(counter);
@@ -283,6 +360,10 @@ OutboundStream::Review OutboundStream::review(Duration wait, Duration hold, Dura
     }
   }
   drop_resolved();
+  for (const std::uint64_t counter : overtaken_) {
+    if (is_unresolved(counter))
+      review.unanswered = std::min(review.unanswered, buffer_[counter].sent + lag_of(buffer_[counter]));
+  }
   if (examined_ + 1 < next_queued_)
     review.unanswered = std::min(review.unanswered, buffer_[examined_ + 1].sent);
   return review;
@@ -340,6 +421,8 @@ std::optional<Limits> OutboundStream::limits() const {
 void OutboundStream::trim() {
   buffer_.trim();
   missing_.shrink_to_fit();
+  overtaken_.shrink_to_fit();
+  if (!has_strands() && lag_.is_idle() && overtaken_.empty()) delays_.reset();
 }
 
 Duration OutboundStream::queue_delay(Instant now) const {

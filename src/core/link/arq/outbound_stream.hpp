@@ -5,13 +5,16 @@
 #include <absl/functional/function_ref.h>
 
 #include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "core/link/arq/bundler.hpp"
 #include "core/link/arq/burst_watch.hpp"
 #include "core/link/arq/delay_gauge.hpp"
+#include "core/link/arq/lag_detector.hpp"
 #include "core/link/arq/size_watch.hpp"
+#include "core/link/arq/strand_delays.hpp"
 #include "core/link/arq/strand_moves.hpp"
 #include "core/link/base/delivery.hpp"
 #include "core/link/base/link_terms.hpp"
@@ -34,11 +37,18 @@ struct ReturnedRecord {
 class OutboundStream {
  public:
   OutboundStream(std::size_t datagram_size, std::size_t block_bytes, std::vector<ReturnedRecord>& returned,
-                 PortNumber port)
-      : buffer_(block_bytes), bundler_(buffer_, datagram_size), returned_(returned), port_(port) {}
+                 PortNumber port, StrandUse strands)
+      : buffer_(block_bytes),
+        bundler_(buffer_, datagram_size),
+        returned_(returned),
+        port_(port),
+        strand_use_(strands) {}
 
   Bundler& bundler() { return bundler_; }
   SizeWatch& sizes() { return sizes_; }
+  bool has_strands() const { return strand_use_ == StrandUse::kAlways || lag_.has_strands(); }
+  // For the records that are added from now on.
+  void use_strand(Strand strand) { bundler_.use_strand(has_strands() ? strand : Strand::kOwn); }
 
   struct Burst {
     MutableByteView datagrams;
@@ -69,6 +79,7 @@ class OutboundStream {
     Delivery delivery;
     std::optional<Instant> answered;  // When the latest of what is newly accepted was sent.
     std::optional<Transit> transit;
+    bool has_found_lag = false;  // What one port sent before is not all settled.
   };
   Progress acknowledge(const Acknowledgement& ack, Duration round_trip, Instant now);
   // The counter that ends in these bits, among those that may be acknowledged.
@@ -136,7 +147,15 @@ class OutboundStream {
     return counter >= unresolved_ && !buffer_[counter].is_resolved();
   }
   void note_lost(const KeptDatagram& datagram, Review& review, Instant now);
+  void note_accepted(std::uint64_t counter, Progress& progress, Instant now);
   void note_examined(bool is_missing, Delivery& delivery);
+  void count_fate(std::uint64_t counter, bool is_missing, Delivery& delivery);
+  Strand port_for(std::uint64_t counter) const;
+  void count_overtaken(Delivery& delivery);
+  void look_for_lag(Progress& progress, Instant now);
+  Duration lag_of(const KeptDatagram& datagram) const {
+    return delays_ ? delays_->lag_of(datagram.port) : 0ns;
+  }
   void withdraw(std::uint64_t counter, bool is_undelivered, Instant now);
   void hand_back(ByteView record, Duration kept, bool is_undelivered);
   void return_spanning(std::uint64_t first, bool is_undelivered, Instant now);
@@ -146,12 +165,15 @@ class OutboundStream {
   Bundler bundler_;
   std::vector<ReturnedRecord>& returned_;
   PortNumber port_;
+  StrandUse strand_use_;
 
   // unresolved_ <= examined_ + 1 <= next_queued_ <= buffer_.end().
   std::uint64_t unresolved_ = 1;
   std::uint64_t examined_ = 0;  // The neighbour has said of all up to this whether it has them.
   std::uint64_t next_queued_ = 1;
   std::vector<std::uint64_t> missing_;  // Those that it had not, in order.
+  // Or, in order too, those that only other ports' datagrams have passed, and whose fate is still open.
+  std::vector<std::uint64_t> overtaken_;
   std::deque<std::uint64_t> lost_;
   Instant answered_{};  // When the latest datagram or poll that is known to have arrived was sent.
   Instant reported_{};
@@ -161,11 +183,14 @@ class OutboundStream {
   SizeWatch sizes_;
   BurstWatch bursts_;
   StrandMoves strands_;
+  LagDetector lag_;
+  std::unique_ptr<StrandDelays> delays_;  // While it uses several ports.
   std::uint32_t duplicates_ = 0;
   std::uint32_t duplicates_foreseen_ = 0;  // Already taken for late, and yet to be reported.
   Bytes specimen_;
   int specimen_attempts_ = 0;
 
+  std::uint64_t first_in_strands_ = 0;  // Since it found a LAG.
   std::uint64_t fence_ = 0;
   std::uint64_t offered_fence_ = 0;
   std::uint64_t neighbor_settled_ = 0;

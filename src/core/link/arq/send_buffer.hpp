@@ -34,6 +34,7 @@ struct KeptDatagram {
   std::uint8_t attempts = 0;
   std::uint8_t ecn = 0;
   Strand strand{};
+  Strand port{};  // That it last left from.
   bool starts_block = false;
   bool was_repaired_in_a_crowd = false;  // The last time.
   std::uint8_t witnesses = 0;            // For a burst of this many datagrams, if any; see BurstWatch.

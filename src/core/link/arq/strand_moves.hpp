@@ -1,5 +1,5 @@
-// Moves a strand that loses a datagram to another port (rule I8). So its flows leave the one of several equal
-// links that is full, thin or cut, and the others' flows are not slowed for it.
+// Moves a strand that loses a datagram to another port (rule L14). So its flows leave the one of several
+// equal links that is full, thin or cut, and the others' flows are not slowed for it.
 #pragma once
 
 #include <map>

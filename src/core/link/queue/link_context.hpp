@@ -44,7 +44,7 @@ struct LinkSettings {
   unsigned worker = 0;               // This one owns the lanes that equal `worker`, modulo `workers`.
   unsigned workers = 1;              // At most kLanes.
   std::size_t burst_bytes = 65'507;  // The most that one send() carries, unless a single datagram is longer.
-  bool has_strands = false;
+  StrandUse strands = StrandUse::kNone;
 
   bool owns(unsigned lane) const { return lane % workers == worker; }
 };

@@ -21,13 +21,15 @@ LinkQueues::LinkQueues(LinkContext& context, const LinkSession& session)
       rates_(session),
       backlog_(session),
       port_(session.port),
+      // A NAT admits only the one port (rule S12).
+      strands_(session.roaming_data_address ? StrandUse::kNone : context.settings.strands),
       datagram_size_(session.datagram_capacity),
       shared_(session.shared) {}
 
 ClassQueue& LinkQueues::make(TrafficClass traffic_class) {
   const std::size_t block_bytes = std::max(context_.settings.burst_bytes, datagram_size_);
   std::unique_ptr<ClassQueue>& queue = queues_[raw(traffic_class)];
-  queue.reset(new ClassQueue{{datagram_size_, block_bytes, context_.returned, port_},
+  queue.reset(new ClassQueue{{datagram_size_, block_bytes, context_.returned, port_, strands_},
                              traffic_class,
                              Pacer(shared_->class_free_at[raw(traffic_class)])});
   return *queue;

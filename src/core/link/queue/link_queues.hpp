@@ -81,6 +81,7 @@ class LinkQueues {
   SharedRates rates_;
   SharedBacklog backlog_;
   PortNumber port_;
+  StrandUse strands_;
   std::size_t datagram_size_;
   std::array<std::unique_ptr<ClassQueue>, kTrafficClasses> queues_;
   ClassTurns turns_;
