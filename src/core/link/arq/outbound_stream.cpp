@@ -90,8 +90,8 @@ Strand OutboundStream::port_for(std::uint64_t counter) const {
   if (datagram.attempts == 0) return strands_.place_of(datagram.strand);
   // What overflowed one member would do so again.
   if (counter < first_in_strands_ && has_strands()) return strand_of(counter + datagram.attempts);
-  // Every other repair takes the way of the polls, which is known to work.
-  return datagram.attempts % 2 == 0 ? Strand::kOwn : strands_.place_of(datagram.strand);
+  // Some repairs take the way of the polls, which is known to work. Fewer need to where scouts have passed.
+  return datagram.attempts % (lag_.has_strands() ? 4 : 2) == 0 ? Strand::kOwn : strands_.place_of(datagram.strand);
 }
 
 OutboundStream::Burst OutboundStream::take_burst(
@@ -274,7 +274,7 @@ void OutboundStream::look_for_lag(Progress& progress, Instant now) {
     take_back_queued(now);  // It is all of one strand.
     first_in_strands_ = next_queued_;
   }
-  progress.has_found_lag = has_strands() && (!had_strands || unresolved_ < first_in_strands_);
+  progress.has_found_lag = has_strands() && !had_strands;
   if (!lag_.wants_scouts(buffer_.end(), is_held_back, now) || examined_ + 1 >= next_queued_) return;
   lag_.begin_scouting(buffer_.end(), now);
   for (unsigned scout = 0; scout < LagDetector::kScouts; ++scout) bundler_.add_empty(lag_.next_port(), now);
