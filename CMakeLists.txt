@@ -19,6 +19,9 @@ find_program(CCACHE ccache)
 if(CCACHE)
   # With paths relative to the tree, all clones and worktrees share what any of them has compiled.
   set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${CCACHE})
+  if(PLANTAIN_SANITIZE) # ccache needs these for precompiled headers.
+    list(INSERT CMAKE_CXX_COMPILER_LAUNCHER 1 CCACHE_SLOPPINESS=pch_defines,time_macros CCACHE_DEPEND=1)
+  endif()
 endif()
 
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)

@@ -12,6 +12,13 @@ from routers import Network
 REPOSITORY = Path(__file__).resolve().parents[2]
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if "simulate" in item.fixturenames and "network" not in item.fixturenames:
+            item.add_marker("simulated")
+
+
 def pytest_runtest_setup(item):
     if item.get_closest_marker("root") and os.geteuid() != 0:
         pytest.skip("needs root, for network namespaces, TUN devices or packet capture")
