@@ -12,6 +12,21 @@ namespace {
 
 std::set<PortNumber> ports_in_any_mixture(const Topology& topology, CostRanges costs,
                                           RouterIndex destination) {
+  // A cost between a link's two matters only where it makes a bundle.
+  std::set<std::uint64_t> own_costs;
+  for (const LinkIndex link : topology.links_of(0))
+    own_costs.insert({costs[link][0].lowest, costs[link][0].highest});
+  for (const LinkIndex link : topology.links_of(0)) {
+    const CostRange range = costs[link][0];
+    if (range.lowest == range.highest) continue;
+    std::set<PortNumber> ports;
+    for (const std::uint64_t cost : own_costs) {
+      costs[link][0] = {cost, cost};
+      if (range.lowest <= cost && cost <= range.highest)
+        ports.merge(ports_in_any_mixture(topology, costs, destination));
+    }
+    return ports;
+  }
   for (auto& sides : costs) {
     for (CostRange& range : sides) {
       if (range.lowest == range.highest) continue;
@@ -23,7 +38,15 @@ std::set<PortNumber> ports_in_any_mixture(const Topology& topology, CostRanges c
       return ports;
     }
   }
-  return {default_ports(topology, costs, &CostRange::lowest, destination)[0]};
+  const std::optional<LinkIndex> named =
+      topology.link_at(0, default_ports(topology, costs, &CostRange::lowest, destination)[0]);
+  std::set<PortNumber> members;
+  for (const LinkIndex link : topology.links_of(0)) {
+    if (named && topology.links()[link].b == topology.links()[*named].b &&
+        costs[link][0].lowest == costs[*named][0].lowest)
+      members.insert(topology.links()[link].port_a);
+  }
+  return members;
 }
 
 TEST(Mixtures, TheSearchFindsExactlyThePortsThatTryingEachDoes) {

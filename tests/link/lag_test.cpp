@@ -99,9 +99,9 @@ TEST(Lag, AFullLinkThatIsNoneCarriesAsMuchAsFromOnePort) {
       lag.offer(12, fibre.is_fair ? 15s : 0s, 300);
       shares.at(raw(strands)) = lag.carry(12, 15s, 300);
       EXPECT_FALSE(lag.was_ever_costed_out());
-      EXPECT_TRUE(fibre.is_fair || lag.ends[0].fibre.sends_from_other_ports < 100);
+      EXPECT_TRUE(!fibre.refuses_other_ports || lag.ends[0].fibre.sends_from_other_ports < 30);
     }
-    EXPECT_GT(shares[1], shares[0] - (fibre.is_fair ? 0.03 : 0.01));
+    EXPECT_GT(shares[1], shares[0] - (fibre.is_fair || fibre.reorder > 0 ? 0.025 : 0.005));
   }
 }
 

@@ -62,8 +62,17 @@ std::vector<double> skewed_weights(std::size_t routers, std::uint64_t seed) {
   return weights;
 }
 
+TEST(Capacity, ABundleCarriesItsSumWhoeverIsUpgraded) {
+  const Topology topology = map_of({{0, 1, 1, 999}, {1, 2, 1, 100}, {1, 2, 1, 400}, {2, 3, 1, 999}});
+  for (const std::vector<RouterIndex>& upgraded : {std::vector<RouterIndex>{}, {0, 3}, {1}}) {
+    const Capacity capacity = plan_for(topology, upgraded, {{0, 3, 1}}).capacity.value();
+    EXPECT_THAT(capacity.carried(), about(500));
+    EXPECT_THAT(capacity.ecmp * capacity.all_legacy, about(200));
+  }
+}
+
 TEST(Capacity, UnequalLinksCarryTheirSumWhereEcmpCarriesTwiceTheLesser) {
-  const Topology topology = map_of({{0, 1, 1, 100}, {0, 1, 1, 400}});
+  const Topology topology = map_of({{0, 1, 2, 100}, {0, 2, 1, 400}, {2, 1, 1, 9999}});
   EXPECT_EQ(gain(topology, {}, 0, 1), 1);
   EXPECT_EQ(gain(topology, {1}, 0, 1), 1);
   const Capacity capacity = plan_for(topology, {0}, {{0, 1, 1}}).capacity.value();

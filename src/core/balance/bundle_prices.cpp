@@ -36,6 +36,12 @@ void take_dearest_members(EdgePath& route, const Graph& graph, const EdgePrices&
   }
 }
 
+bool differs_only_by_members(EdgeSpan route, EdgeSpan path, const Graph& graph) {
+  return std::ranges::equal(route, path, [&](EdgeIndex named, EdgeIndex edge) {
+    return std::ranges::count(bundle_of(graph, named), edge) > 0;
+  });
+}
+
 double price_on_other_members(EdgeSpan route, EdgeSpan path, const Graph& graph, const EdgePrices& prices) {
   double sum = 0;
   for (const EdgeIndex edge : route) {

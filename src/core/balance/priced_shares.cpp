@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numeric>
 
 #include "core/balance/price_scale.hpp"
@@ -104,7 +105,10 @@ Shares pair_floors(std::span<const Offer> offers) {
 Shares transit_shares(std::span<const Offer> offers) {
   Shares usual(offers.size());
   usual[0] = 1;
-  return split_among_paths(offers, usual);
+  absl::InlinedVector<Offer, kMostOffers> ways(offers.begin(), offers.end());
+  for (Offer& way : ways)
+    way.length = way.is_within_default_route ? std::numeric_limits<double>::infinity() : way.length;
+  return split_among_paths(ways, usual);
 }
 
 Shares own_shares(std::span<const Offer> offers) {

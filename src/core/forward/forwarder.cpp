@@ -495,9 +495,12 @@ class Forwarder::Engine {
   // Rule T13.
   [[gnu::noinline]] PortNumber member_for(Record record, PortNumber port) const {
     const RecordHeader& header = record.header;
+    const RouteTable& routes = *table_.routes;
+    // A link that only a former cost or `fast_reroute` has chosen stands for no other.
     const bool is_link_named = header.to_port != PortNumber::kNone
                                    ? table_.mode == Mode::kMultipath || header.to_router == table_.self
-                                   : is_completed_here(record);
+                                   : is_completed_here(record) || !reaches(routes, header.to_router) ||
+                                         routes[raw(header.to_router)].port != port;
     if (is_link_named || ip_packet_size(record.payload) == 0) return port;
     const Members members =
         record.path_id.empty() || header.mark != 0 ? Members::kAll : Members::kWithSameLabels;

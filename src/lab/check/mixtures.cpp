@@ -27,8 +27,11 @@ class Search {
         mixtures_left_(max_mixtures) {
     // A lower port wins a tie (T3), and a bundle counts as its lowest (T13).
     for (const LinkIndex link : topology.links_of(source_)) {
-      if (may_share_a_bundle(topology, costs_, hop, end_at(topology, link, source_))) break;
-      std::uint64_t& cost = costs_[link][end_at(topology, link, source_).side].highest;
+      auto& [lowest, cost] = costs_[link][end_at(topology, link, source_).side];
+      const std::uint64_t own = costs_[hop.link][hop.side].lowest;
+      if (topology.links()[link].other(source_) == router_at(topology, hop.far()) && lowest <= own &&
+          own <= cost)
+        break;
       cost -= cost > 0 && cost < kFar ? 1 : 0;
     }
   }
@@ -109,7 +112,6 @@ std::vector<PortNumber> default_ports(const Topology& topology, const CostRanges
 }
 
 bool may_share_a_bundle(const Topology& topology, const CostRanges& costs, LinkEnd one, LinkEnd other) {
-  if (one.link == other.link) return true;
   const CostRange& a = costs[one.link][one.side];
   const CostRange& b = costs[other.link][other.side];
   return router_at(topology, one.far()) == router_at(topology, other.far()) &&

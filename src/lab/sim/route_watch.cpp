@@ -13,17 +13,16 @@ namespace {
 // What the third promise allows for recovery.
 constexpr Duration kJustPast = 2s;
 
-bool leaves_by(const std::shared_ptr<const RouteTable>& routes, RouterId router, PortNumber port) {
-  return routes && raw(router) < routes->size() && (*routes)[raw(router)].port == port;
-}
-
 }  // namespace
 
 void RouteWatch::note_installed(std::shared_ptr<const ForwardingTable> table, Instant now) {
   table_ = std::move(table);
   while (!past_.empty() && now >= past_.front().replaced + kJustPast) past_.pop_front();
+  std::erase_if(bundled_, [now](const auto& entry) { return entry.second <= now - kJustPast; });
   if (!table_->recent_costs || table_->recent_costs->latest == latest_) return;
   const GraphPtr before = std::exchange(latest_, table_->recent_costs->latest);
+  if (before) note_bundles(*before, now);
+  note_bundles(*latest_, kNever);
   if (!before || before->shape != latest_->shape) return past_.clear();
   for (const EdgeIndex edge : edges_with_other_cost(*before, *latest_))
     past_.push_back({edge, before->costs[edge], now});
@@ -56,29 +55,28 @@ bool RouteWatch::could_be_shortest(RouterId router, PortNumber port) const {
 }
 
 // Where a route names a bundle, any member will do (rule T13).
-bool RouteWatch::allows(const PacketEvent& event) const {
-  if (allows(event, event.out_port)) return true;
-  const Address taken{table_->self, event.out_port};
-  const EdgeIndex edge = latest_ ? latest_->shape->edge_at(taken) : kNoEdge;
-  if (edge == kNoEdge || event.to.router == table_->self) return false;
-  const GraphShape& shape = *latest_->shape;
-  const auto recent_costs = [&](EdgeIndex each) {
-    std::vector<Cost> costs{latest_->costs[each]};
-    for (const PastCost& past : past_) costs.push_back(past.edge == each ? past.cost : costs.front());
-    return costs;
-  };
-  const Edge& ends = shape.edges()[edge];
-  const std::vector<Cost> own = recent_costs(edge);
-  for (EdgeIndex named = shape.first_edge(ends.from); named < shape.end_edge(ends.from); ++named) {
-    if (shape.edges()[named].to == ends.to &&
-        std::ranges::find_first_of(own, recent_costs(named)) != own.end() &&
-        allows(event, shape.edges()[named].port))
-      return true;
-  }
-  return false;
+bool RouteWatch::leaves_by(const std::shared_ptr<const RouteTable>& routes, RouterId router,
+                           PortNumber port) const {
+  if (!routes || raw(router) >= routes->size()) return false;
+  const PortNumber named = (*routes)[raw(router)].port;
+  return port == named || bundled_.contains({port, named});
 }
 
-bool RouteWatch::allows(const PacketEvent& event, PortNumber port) const {
+void RouteWatch::note_bundles(const Graph& graph, Instant until) {
+  const GraphShape& shape = *graph.shape;
+  const NodeIndex self = shape.node_of(table_->self).value_or(0);
+  for (EdgeIndex one = shape.first_edge(self); one < shape.end_edge(self); ++one) {
+    for (EdgeIndex other = shape.first_edge(self); other < shape.end_edge(self) && shape.has_twin(one);
+         ++other) {
+      if (shape.edges()[one].to == shape.edges()[other].to && graph.costs[one] == graph.costs[other] &&
+          graph.costs[one] != kUnusable)
+        bundled_[{shape.edges()[one].port, shape.edges()[other].port}] = until;
+    }
+  }
+}
+
+bool RouteWatch::allows(const PacketEvent& event) const {
+  const PortNumber port = event.out_port;
   if (port == PortNumber::kNone || (table_->fast_reroute && event.is_rerouted)) return true;
   if (event.is_completed_here) return true;
   if (event.to.port == PortNumber::kNone || event.mark_out != Downgrade::kNone)

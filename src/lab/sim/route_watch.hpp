@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -29,13 +30,16 @@ class RouteWatch {
     Instant replaced;
   };
 
-  bool allows(const PacketEvent& event, PortNumber port) const;
+  bool leaves_by(const std::shared_ptr<const RouteTable>& routes, RouterId router, PortNumber port) const;
+  void note_bundles(const Graph& graph, Instant until);
   bool could_be_shortest(RouterId router, PortNumber port) const;
 
   const std::set<Address>* troubled_;
   std::shared_ptr<const ForwardingTable> table_;
   GraphPtr latest_;
   std::deque<PastCost> past_;  // Of the latest's shape.
+  // Own ports to one neighbour, and until when they had the same cost.
+  std::map<std::pair<PortNumber, PortNumber>, Instant> bundled_;
 };
 
 }  // namespace plantain::sim

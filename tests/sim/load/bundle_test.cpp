@@ -37,8 +37,8 @@ Report run(const Story& story) {
   const Scenario scenario = load_scenario(folder.write(
       "s.toml",
       fmt::format("topology = 'map.json'\nduration_s = {}\nupgraded = [{}]\ncapacity = {{ load = {} }}\n{}\n"
-                  "[traffic]\nflows = 20000\npps = 8000\nsize = 1200\nzipf = {}\npairs = [['a', 'z']]\n"
-                  "probes = [['a', 'z']]\nprobe_flows = 256\nsweep_pps = 0",
+                  "[traffic]\nflows = 20000\npps = 8000\nsizes = 1200\nzipf = {}\npairs = [['a', 'z']]\n"
+                  "probes = {{ pairs = [['a', 'z']], flows = 256 }}\nsweep_pps = 0",
                   story.seconds, story.upgraded, story.load, story.settings, story.zipf)));
   const Outcome outcome = simulate(scenario, {}, {.collect_paths = true});
   EXPECT_THAT(outcome.defects, testing::IsEmpty());

@@ -60,11 +60,13 @@ TEST(RouteWatch, HoldsAnUpgradedRouterToThemUnlessItFollowsAPath) {
   EXPECT_EQ(allowed_ports(Mode::kMultipath, {kStretchEnd}, Downgrade::kOffPath), (std::vector{2, 3}));
 }
 
-TEST(RouteWatch, AllowsNoOtherLinkOfEqualCostWhileNothingChanges) {
+TEST(RouteWatch, AllowsNoOtherWayOfEqualCostButABundlesWhileNothingChanges) {
   const std::vector<Link> links{{{kSelf, PortNumber{1}}, {kEgress, PortNumber{1}}},
-                                {{kSelf, PortNumber{2}}, {kEgress, PortNumber{2}}}};
-  const Graph graph{std::make_shared<GraphShape>(std::vector{kSelf, kEgress}, links),
-                    EdgeCosts(std::vector<Cost>(4, 1))};
+                                {{kSelf, PortNumber{2}}, {kStretchEnd, PortNumber{1}}},
+                                {{kStretchEnd, PortNumber{2}}, {kEgress, PortNumber{2}}},
+                                {{kSelf, PortNumber{3}}, {kEgress, PortNumber{3}}}};
+  const Graph graph{std::make_shared<GraphShape>(std::vector{kSelf, kEgress, kStretchEnd}, links),
+                    EdgeCosts(std::vector<Cost>{2, 1, 2, 2, 1, 2, 1, 1})};
   const std::set<Address> no_trouble;
   RouteWatch watch(no_trouble);
   watch.note_installed(
@@ -75,6 +77,8 @@ TEST(RouteWatch, AllowsNoOtherLinkOfEqualCostWhileNothingChanges) {
       Instant(0s));
   EXPECT_TRUE(watch.allows({.egress = kEgress, .out_port = PortNumber{1}, .to = {kEgress}}));
   EXPECT_FALSE(watch.allows({.egress = kEgress, .out_port = PortNumber{2}, .to = {kEgress}}));
+  EXPECT_TRUE(watch.allows({.egress = kEgress, .out_port = PortNumber{3}, .to = {kEgress}}));
+  EXPECT_FALSE(watch.allows({.egress = kEgress, .out_port = PortNumber{3}, .to = {kSelf, PortNumber{1}}}));
 }
 
 }  // namespace
