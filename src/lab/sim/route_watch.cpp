@@ -18,11 +18,11 @@ constexpr Duration kJustPast = 2s;
 void RouteWatch::note_installed(std::shared_ptr<const ForwardingTable> table, Instant now) {
   table_ = std::move(table);
   while (!past_.empty() && now >= past_.front().replaced + kJustPast) past_.pop_front();
-  std::erase_if(bundled_, [now](const auto& entry) { return entry.second <= now - kJustPast; });
+  std::erase_if(own_costs_, [now](const auto& entry) { return entry.second <= now - kJustPast; });
   if (!table_->recent_costs || table_->recent_costs->latest == latest_) return;
   const GraphPtr before = std::exchange(latest_, table_->recent_costs->latest);
-  if (before) note_bundles(*before, now);
-  note_bundles(*latest_, kNever);
+  if (before) note_own_costs(*before, now);
+  note_own_costs(*latest_, kNever);
   if (!before || before->shape != latest_->shape) return past_.clear();
   for (const EdgeIndex edge : edges_with_other_cost(*before, *latest_))
     past_.push_back({edge, before->costs[edge], now});
@@ -59,19 +59,18 @@ bool RouteWatch::leaves_by(const std::shared_ptr<const RouteTable>& routes, Rout
                            PortNumber port) const {
   if (!routes || raw(router) >= routes->size()) return false;
   const PortNumber named = (*routes)[raw(router)].port;
-  return port == named || bundled_.contains({port, named});
+  return port == named || std::ranges::any_of(own_costs_, [&](const auto& entry) {
+    const auto& [member, neighbor, cost] = entry.first;
+    return member == port && own_costs_.contains({named, neighbor, cost});
+  });
 }
 
-void RouteWatch::note_bundles(const Graph& graph, Instant until) {
+void RouteWatch::note_own_costs(const Graph& graph, Instant until) {
   const GraphShape& shape = *graph.shape;
   const NodeIndex self = shape.node_of(table_->self).value_or(0);
-  for (EdgeIndex one = shape.first_edge(self); one < shape.end_edge(self); ++one) {
-    for (EdgeIndex other = shape.first_edge(self); other < shape.end_edge(self) && shape.has_twin(one);
-         ++other) {
-      if (shape.edges()[one].to == shape.edges()[other].to && graph.costs[one] == graph.costs[other] &&
-          graph.costs[one] != kUnusable)
-        bundled_[{shape.edges()[one].port, shape.edges()[other].port}] = until;
-    }
+  for (EdgeIndex edge = shape.first_edge(self); edge < shape.end_edge(self); ++edge) {
+    if (graph.costs[edge] != kUnusable)
+      own_costs_[{shape.edges()[edge].port, shape.far_end(edge).router, graph.costs[edge]}] = until;
   }
 }
 

@@ -31,15 +31,15 @@ class RouteWatch {
   };
 
   bool leaves_by(const std::shared_ptr<const RouteTable>& routes, RouterId router, PortNumber port) const;
-  void note_bundles(const Graph& graph, Instant until);
+  void note_own_costs(const Graph& graph, Instant until);
   bool could_be_shortest(RouterId router, PortNumber port) const;
 
   const std::set<Address>* troubled_;
   std::shared_ptr<const ForwardingTable> table_;
   GraphPtr latest_;
   std::deque<PastCost> past_;  // Of the latest's shape.
-  // Own ports to one neighbour, and until when they had the same cost.
-  std::map<std::pair<PortNumber, PortNumber>, Instant> bundled_;
+  // Until when each of its ports has led to that neighbour at that cost, in any shape.
+  std::map<std::tuple<PortNumber, RouterId, Cost>, Instant> own_costs_;
 };
 
 }  // namespace plantain::sim

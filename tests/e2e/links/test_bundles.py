@@ -45,7 +45,7 @@ def test_flows_take_the_members_that_show_flow_names(network, legacy):
     assert send_flows(sender, receiver, [b, c]) == [collections.Counter(first), collections.Counter(second)]
     assert len(set(zip(first, second))) == 16
     assert f"b:{first[0]}{{2,3,4,5}}" in a.run("show", "flow", "udp", "10.1.0.1:2000", "10.5.0.1:80").stdout
-    assert e.counter("packets", "delivered_marked") == 0
+    assert e.counter("data", "delivered_marked") == 0
 
     b.run("drain", "--port", 2)
     wait_for(lambda: 2 not in ports_shown(a, 1), "the member to be left")
@@ -63,8 +63,8 @@ def test_bundles_are_shared_beside_the_last_release(network, released, old):
     network.start()
     at_b, at_c = send_flows(Customer(a), Customer(e), [b, c])
     assert (len(at_b), len(at_c)) == (4, 1 if "c" in old else 4)
-    assert a.counter("packets", "stamped") == len(FLOWS)
-    assert e.counter("packets", "delivered_marked") == 0
+    assert a.counter("data", "stamped") == len(FLOWS)
+    assert e.counter("data", "delivered_marked") == 0
     assert "a" in old or collections.Counter(ports_shown(a, 2)) == at_c
 
 
@@ -114,9 +114,9 @@ def over_a_lag(network, old_bin=None):
 
 
 def delivers(near, b, rate, count):
-    before = b.counter("packets", "delivered")
+    before = b.counter("data", "delivered")
     near.run(sys.executable, "-c", OFFER, "10.2.0.1", str(rate), str(count))
-    wait_for(lambda: b.counter("packets", "delivered") - before >= 0.99 * count, "the packets", timeout=10)
+    wait_for(lambda: b.counter("data", "delivered") - before >= 0.99 * count, "the packets", timeout=10)
 
 
 @pytest.mark.root
