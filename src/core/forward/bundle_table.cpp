@@ -11,6 +11,7 @@ BundleTable::BundleTable(const Graph& graph, NodeIndex router,
                          absl::FunctionRef<double(PortNumber)> capacity_of) {
   const GraphShape& shape = *graph.shape;
   for (EdgeIndex edge = shape.first_edge(router); edge < shape.end_edge(router); ++edge) {
+    has_twin_[raw(shape.edges()[edge].port)] = shape.has_twin(edge);
     for (const Members members : {Members::kAll, Members::kWithSameLabels}) {
       if (place_[raw(members)][raw(shape.edges()[edge].port)] != 0) continue;
       if (const Bundle bundle = bundle_of(graph, edge, members); bundle.size() > 1)

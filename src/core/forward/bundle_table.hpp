@@ -3,6 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <bitset>
+
 #include "core/link/base/link_terms.hpp"
 #include "core/routing/bundle.hpp"
 
@@ -13,8 +15,9 @@ class BundleTable {
   // `capacity_of` gives 0 for a port that states none.
   BundleTable(const Graph& graph, NodeIndex router, absl::FunctionRef<double(PortNumber)> capacity_of);
 
-  bool empty() const { return bundles_.empty(); }
-  bool is_member(PortNumber port) const { return place_[0][raw(port)] != 0; }
+  bool empty() const { return has_twin_.none(); }
+  // Whether it is in a bundle, or may have been.
+  bool has_twin(PortNumber port) const { return has_twin_[raw(port)]; }
   // `port` itself if it is in no bundle. With `next_routers`, only a member that can send is taken.
   PortNumber member_for(std::uint64_t flow_hash, PortNumber port, Members members,
                         const NextRouters* next_routers = nullptr) const;
@@ -29,6 +32,7 @@ class BundleTable {
   void add(const GraphShape& shape, const Bundle& bundle, Members members,
            absl::FunctionRef<double(PortNumber)> capacity_of);
 
+  std::bitset<kPortSlots> has_twin_;
   std::vector<std::vector<Member>> bundles_;
   // By Members and port: one more than the index of its bundle, or 0.
   std::array<std::array<std::uint8_t, kPortSlots>, 2> place_{};

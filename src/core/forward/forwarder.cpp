@@ -1,5 +1,6 @@
 #include "core/forward/forwarder.hpp"
 
+#include "core/forward/bundle_name.hpp"
 #include "core/forward/bundle_table.hpp"
 #include "core/forward/class_table.hpp"
 #include "core/forward/customer_edge.hpp"
@@ -443,11 +444,8 @@ class Forwarder::Engine {
       decision = *fitted;
     }
     PortNumber in_trail = decision.port;
-    if (is_customers && is_bundled(decision.port)) [[unlikely]] {
-      decision.port = member_for(record, decision.port);
-      // The trail is checked against the path ID, so it names the bundle as that does.
-      if (record.header.to_port == PortNumber::kNone) in_trail = decision.port;
-    }
+    if (is_bundled(decision.port)) [[unlikely]]
+      std::tie(decision.port, in_trail) = take_bundle(record, decision.port);
     const std::uint8_t tos = is_customers ? tos_of(record.payload) : 0;
     ClassQueue* queue = nullptr;
     if (record.header.waited == RecordHeader::kWaitedTooLong) {
@@ -490,9 +488,16 @@ class Forwarder::Engine {
     return links_.advance();
   }
 
-  bool is_bundled(PortNumber port) const { return table_.bundles && table_.bundles->is_member(port); }
+  bool is_bundled(PortNumber port) const { return table_.bundles && table_.bundles->has_twin(port); }
 
-  // Rule T13.
+  // Rule T13. Returns the port that it leaves by, and the one for its trail.
+  [[gnu::noinline]] std::pair<PortNumber, PortNumber> take_bundle(Record record, PortNumber routed) const {
+    const RecordHeader& header = record.header;
+    const PortNumber member = header.kind == RecordKind::kIpPacket ? member_for(record, routed) : routed;
+    const bool is_in_stretch = header.to_port != PortNumber::kNone && header.to_router != table_.self;
+    return {member, is_in_stretch ? bundle_name_for(record, routed, table_) : member};
+  }
+
   [[gnu::noinline]] PortNumber member_for(Record record, PortNumber port) const {
     const RecordHeader& header = record.header;
     const RouteTable& routes = *table_.routes;

@@ -71,7 +71,7 @@ struct ForwardingTable {
   std::shared_ptr<FlowSampler> flow_sampler;          // For the workers to fill. Null in a legacy router.
   std::shared_ptr<const PacketLimits> packet_limits;  // Null unless this router takes jumbos.
   std::vector<SampledPort> sampled_ports;
-  std::shared_ptr<const BundleTable> bundles;  // Null if this router has none.
+  std::shared_ptr<const BundleTable> bundles;  // Null if this router has no parallel links.
 
   std::size_t largest_packet_to(RouterId egress) const {
     if (!packet_limits) return kCustomerMtu;

@@ -4,18 +4,22 @@
 
 namespace plantain {
 
-Bundle bundle_of(const Graph& graph, EdgeIndex edge, Members members) {
-  if (!graph.shape->has_twin(edge) || graph.costs[edge] == kUnusable) return {edge};
-  const GraphShape& shape = *graph.shape;
-  const Edge& named = shape.edges()[edge];
-  const auto has_same = [&](const EdgeLabels& labels, EdgeIndex other) {
-    return members == Members::kAll || std::ranges::equal(labels.of(edge), labels.of(other));
+bool are_alike(const GraphShape& shape, EdgeIndex one, EdgeIndex other, Members members) {
+  const auto have_same = [&](const EdgeLabels& labels) {
+    return std::ranges::equal(labels.of(one), labels.of(other));
   };
+  return shape.edges()[one].to == shape.edges()[other].to &&
+         (members == Members::kAll ||
+          (have_same(shape.tags()) && have_same(shape.risk_groups()) && have_same(shape.stock_routers())));
+}
+
+Bundle bundle_of(const Graph& graph, EdgeIndex edge, Members members) {
+  const GraphShape& shape = *graph.shape;
+  if (!shape.has_twin(edge) || graph.costs[edge] == kUnusable) return {edge};
+  const NodeIndex from = shape.edges()[edge].from;
   Bundle bundle;
-  for (EdgeIndex other = shape.first_edge(named.from); other < shape.end_edge(named.from); ++other) {
-    if (shape.edges()[other].to == named.to && graph.costs[other] == graph.costs[edge] &&
-        has_same(shape.tags(), other) && has_same(shape.risk_groups(), other) &&
-        has_same(shape.stock_routers(), other))
+  for (EdgeIndex other = shape.first_edge(from); other < shape.end_edge(from); ++other) {
+    if (are_alike(shape, edge, other, members) && graph.costs[other] == graph.costs[edge])
       bundle.push_back(other);
   }
   return bundle;

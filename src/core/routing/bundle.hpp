@@ -13,6 +13,9 @@ using Bundle = absl::InlinedVector<EdgeIndex, 4>;
 // A path was chosen for its links' tags and risk groups, so its packets take only members that have the same.
 enum class Members : std::uint8_t { kAll, kWithSameLabels };
 
+// Whether two edges out of one router are in one bundle whenever they cost the same.
+bool are_alike(const GraphShape& shape, EdgeIndex one, EdgeIndex other, Members members);
+
 // In order of port, with `edge` among them.
 Bundle bundle_of(const Graph& graph, EdgeIndex edge, Members members = Members::kAll);
 

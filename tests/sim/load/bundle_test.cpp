@@ -83,6 +83,7 @@ TEST(Bundles, OnlyAFailedMembersFlowsMove) {
                                        "{{ at = 4, do = 'link_up', link = ['p', 'q', {0}] }}]",
                                        member),
                .has_way_round = true});
+      EXPECT_EQ(report.packets.downgraded, 0);
       EXPECT_GT(report.flows_moved_per_change, 0.05);
       EXPECT_LT(report.flows_moved_per_change, 0.33);
     }

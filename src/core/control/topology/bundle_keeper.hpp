@@ -26,7 +26,7 @@ class BundleKeeper {
     table_ = table.empty() ? nullptr : std::make_shared<const BundleTable>(std::move(table));
   }
 
-  // Null if there is none.
+  // Null if no two of its links are parallel.
   const std::shared_ptr<const BundleTable>& table() const { return table_; }
 
  private:
