@@ -24,6 +24,7 @@ def main() -> None:
         links += [link | {"capacity_mbps": link["capacity_mbps"] / options.members}] * options.members
     options.folder.mkdir(parents=True, exist_ok=True)
     (options.folder / "map.json").write_text(json.dumps(network | {"links": links}))
+    text = re.sub(r"^load = ([\d.]+)", lambda old: f"load = {float(old[1]) * options.members}", text, 1, re.M)
     (options.folder / "scenario.toml").write_text(text.replace(named[0], 'topology = "map.json"'))
 
 

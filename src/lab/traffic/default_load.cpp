@@ -5,7 +5,6 @@
 #include <map>
 #include <utility>
 
-#include "core/routing/bundle.hpp"
 #include "core/routing/route_tree.hpp"
 #include "core/wire/data_record.hpp"
 #include "lab/emulation/emulated_link.hpp"
@@ -35,22 +34,6 @@ double datagrams_for(double link_pps, double source_pps, double source_bundles, 
   const double bundles = source_bundles * (1 - std::pow(elsewhere, source_pps / source_bundles));
   const double bytes = link_pps * (wire_size(scenario.traffic) - kForEachDatagram + kTrailHopSize);
   return std::min(link_pps, bundles * std::ceil(bytes / bundles / (scenario.mtu - kForEachDatagram)));
-}
-
-// By edge: the members of its bundle, and their shares of its flows (rule T13).
-auto shares_of_members(const Scenario& scenario, const Graph& graph) {
-  const std::vector<double> capacities = capacities_of(scenario.topology);
-  const bool are_stated = scenario.capacity && scenario.capacity->known;
-  std::vector<std::vector<std::pair<EdgeIndex, double>>> members(graph.costs.size());
-  for (EdgeIndex edge = 0; edge < members.size(); ++edge) {
-    double total = 0;
-    for (const EdgeIndex member : bundle_of(graph, edge)) {
-      const LinkIndex link = scenario.topology.link_of(graph.shape->edges()[member]);
-      total += members[edge].emplace_back(member, are_stated ? capacities[link] : 1).second;
-    }
-    for (auto& [member, share] : members[edge]) share /= total;
-  }
-  return members;
 }
 
 // Calls take(packet, pps) for about `samples` packets, each of which stands for that rate.
@@ -102,7 +85,6 @@ std::vector<std::array<DirectionLoad, 2>> default_loads(const Scenario& scenario
                                                         std::span<const double> bundles_per_second) {
   const Graph graph = to_graph(scenario.topology);
   std::vector<DirectionLoad> by_edge(graph.costs.size());
-  const auto members = shares_of_members(scenario, graph);
   const std::vector<PairDemand> rates = sampled_rates(scenario, samples);
   for (auto rate = rates.begin(); rate != rates.end();) {
     const RouterIndex source = rate->pair.source;
@@ -114,12 +96,9 @@ std::vector<std::array<DirectionLoad, 2>> default_loads(const Scenario& scenario
       source_pps += pps;
       double hops = 0;
       for (const EdgeIndex edge : tree.route_to(*graph.shape, pair.destination)) {
-        ++hops;
-        for (const auto& [member, share] : members[edge]) {
-          by_edge[member].pps += share * pps;
-          by_edge[member].trail_hops += share * pps * hops;
-          if (!bundles_per_second.empty()) pps_by_edge[member] += share * pps;
-        }
+        by_edge[edge].pps += pps;
+        by_edge[edge].trail_hops += pps * ++hops;
+        if (!bundles_per_second.empty()) pps_by_edge[edge] += pps;
       }
     }
     for (const auto& [edge, pps] : pps_by_edge)

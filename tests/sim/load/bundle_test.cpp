@@ -9,6 +9,8 @@
 namespace plantain::sim {
 namespace {
 
+constexpr double kWireMbps = 93;
+
 struct Story {
   std::string upgraded;
   int members = 4;
@@ -24,9 +26,9 @@ Report run(const Story& story) {
   std::string links =
       R"({"a": "a", "b": "p", "capacity_mbps": 9999}, {"a": "r", "b": "z", "capacity_mbps": 9999})";
   for (int member = 0; member < story.members; ++member) {
-    links += fmt::format(R"(, {{"a": "p", "b": "q", "capacity_mbps": 100, "delay_ms": {0}}},
-                            {{"a": "q", "b": "r", "capacity_mbps": 100, "delay_ms": {0}}})",
-                         1 + member % 3);
+    links += fmt::format(R"(, {{"a": "p", "b": "q", "capacity_mbps": {1}, "delay_ms": {0}}},
+                            {{"a": "q", "b": "r", "capacity_mbps": {1}, "delay_ms": {0}}})",
+                         1 + member % 3, kWireMbps / story.members / story.load);
   }
   links += R"(, {"a": "a", "b": "w", "cost": 2, "capacity_mbps": 9999})";
   if (story.has_way_round) links += R"(, {"a": "w", "b": "z", "cost": 2, "capacity_mbps": 9999})";
@@ -36,10 +38,10 @@ Report run(const Story& story) {
                                        links));
   const Scenario scenario = load_scenario(folder.write(
       "s.toml",
-      fmt::format("topology = 'map.json'\nduration_s = {}\nupgraded = [{}]\ncapacity = {{ load = {} }}\n{}\n"
+      fmt::format("topology = 'map.json'\nduration_s = {}\nupgraded = [{}]\ncapacity = {{}}\n{}\n"
                   "[traffic]\nflows = 20000\npps = 8000\nsizes = 1200\nzipf = {}\npairs = [['a', 'z']]\n"
                   "probes = {{ pairs = [['a', 'z']], flows = 256 }}\nsweep_pps = 0",
-                  story.seconds, story.upgraded, story.load, story.settings, story.zipf)));
+                  story.seconds, story.upgraded, story.settings, story.zipf)));
   const Outcome outcome = simulate(scenario, {}, {.collect_paths = true});
   EXPECT_THAT(outcome.defects, testing::IsEmpty());
   EXPECT_EQ(outcome.verdict(), Verdict::kHeld) << summary_text(outcome.report);
