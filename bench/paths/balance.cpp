@@ -26,6 +26,7 @@ struct Options {
 
 std::vector<Demand> demands_of(const Scenario& scenario, std::uint64_t seed) {
   std::vector<Demand> demands;
+  demands.reserve(scenario.traffic.demands.size());
   for (const PairDemand& demand : scenario.traffic.demands)
     demands.push_back({demand.pair.source, demand.pair.destination, demand.amount});
   std::vector<double> weights = scenario.traffic.weights;

@@ -122,6 +122,7 @@ Figures measure(const Topology& topology, const Options& options, std::uint64_t 
       pairs += paths.empty() ? 0 : 1;
       for (const PathInfo& path : paths) {
         std::vector<EdgeIndex> route;
+        route.reserve(path.hops.size());
         for (const PathHop& hop : path.hops) route.push_back(shape.edge_at({hop.router, hop.port}));
         added_ms.emplace_back(mixed.carry(route, demand * path.share) - default_ms, demand * path.share);
       }

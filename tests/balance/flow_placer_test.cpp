@@ -51,6 +51,7 @@ class TwoLinks {
   std::vector<PortNumber> ports() const {
     const PathTable& table = *balancer.table();
     std::vector<PortNumber> ports;
+    ports.reserve(flows_);
     for (std::size_t flow = 0; flow < flows_; ++flow)
       ports.push_back(
           table.paths(kEgress).at(path_for(flow, {}, kSource, kEgress, table).value()).hops[0].port);

@@ -71,6 +71,7 @@ TEST(FloodingFaults, ARouterThatKnowsItselfStaleHasNotConverged) {
 TEST(FloodingFaults, TheLargestPartsCrossALossyLinkThatCarriesOnlySmallDatagrams) {
   FakeNetwork net(2, {{0, 1}});
   std::vector<IpPrefix> hosts;
+  hosts.reserve(200);
   for (std::uint8_t host = 0; host < 200; ++host) hosts.push_back({{IpFamily::kV6, {0x20, 1, host}}, 128});
   net[0].settings.prefixes = PrefixSet(hosts);
   net.lose = [&](const Flight& flight) {

@@ -35,6 +35,7 @@ struct BesideALargeTable : testing::Test {
 
   BesideALargeTable() {
     std::vector<IpPrefix> table;
+    table.reserve(kTable);
     for (std::uint32_t number = 0; number < kTable; ++number) table.push_back(numbered_prefix(2 * number));
     net[1].settings.prefixes = {IpPrefix::parse("0.0.0.0/0").value(), IpPrefix::parse("10.1.0.0/24").value()};
     net.start_all();

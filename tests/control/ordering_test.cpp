@@ -14,6 +14,7 @@ class Ring : public testing::Test {
 
   static std::vector<std::pair<std::size_t, std::size_t>> links() {
     std::vector<std::pair<std::size_t, std::size_t>> links;
+    links.reserve(kSize);
     for (std::size_t i = 0; i < kSize; ++i) links.emplace_back(i, (i + 1) % kSize);
     return links;
   }

@@ -67,6 +67,7 @@ TEST_F(BehindAGateway, SoMayTheKernelsTable) {
 TEST_F(BehindAGateway, RoutesThatCameInAnyOrderAreWithdrawnPromptly) {
   const std::vector<IpPrefix> sorted = numbered_prefixes(0, kMany).sorted();
   std::vector<IpPrefix> scattered;
+  scattered.reserve(kMany);
   for (std::size_t i = 0; i < kMany; ++i) scattered.push_back(sorted[i * 7919 % kMany]);
   net.start_all();
   net[2].plane->learn_prefixes({.added = scattered});

@@ -57,6 +57,7 @@ struct Edge : testing::Test {
     network.inject(id, std::move(packet));
     network.run();
     std::vector<int> routers;
+    routers.reserve(network.deliveries.size());
     for (const auto& delivery : network.deliveries) routers.push_back(delivery.router);
     return routers;
   }

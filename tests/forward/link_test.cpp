@@ -106,6 +106,7 @@ TEST(OuterHeader, HasTheClassesDscpAndIsEcnCapableOnlyIfAllItsPacketsAre) {
         network.inject(1, with_tos(ip_packet(flow_between(1, 2, family), 100), tos));
       network.flush();
       std::vector<int> outer;
+      outer.reserve(network.in_flight.size());
       for (const auto& next : network.in_flight) outer.push_back(next.tos);
       return outer;
     };

@@ -77,6 +77,7 @@ TEST(Plan, TheCensusOfTwinsAndStubsAgreesWithBruteForce) {
     }
     const Census census = take_census(graph, upgraded_routers(graph), label_meshes(topology), {13, {}});
     std::vector<RouterPair> found;
+    found.reserve(census.stuck.size());
     for (const StuckPair& pair : census.stuck) found.push_back({pair.from, pair.to});
     ASSERT_EQ(found, expected) << round;
     ASSERT_EQ(census.spreading.pairs, counts[PairStatus::kFound]) << round;

@@ -103,6 +103,7 @@ INSTANTIATE_TEST_SUITE_P(Families, Tun, testing::Values(IpFamily::kV4, IpFamily:
 
 TEST_P(Tun, ConsecutiveSegmentsAreJoinedAndCutBackIntoTheSameOnes) {
   std::vector<Bytes> segments;
+  segments.reserve(60);
   for (std::uint32_t i = 0; i < 60; ++i) segments.push_back(segment(i));
   segments.push_back(segment(60, kMss, 0x18));
   const std::vector<Bytes> frames = deliver(segments);
@@ -204,6 +205,7 @@ TEST_P(Tun, GapsFlagsAndCorruptSegmentsAreNeverJoined) {
 
 TEST_P(Tun, DatagramsAreJoinedOnlyWhileTheQueueIsBusyAndCutBackIntoTheSameOnes) {
   std::vector<Bytes> datagrams;
+  datagrams.reserve(70);
   for (std::uint32_t i = 0; i < 70; ++i) datagrams.push_back(datagram(1, i, 201));
   EXPECT_EQ(deliver(datagrams).size(), 70);
   make_busy();
@@ -317,6 +319,7 @@ TEST_P(Tun, TheMemoryOfFramesThatWereReadAheadIsFreedThoughVoiceGoesOn) {
   store_be16(voice.data(), is_ipv4(voice) ? 0x45b8 : 0x6b80);
   deliver({voice});
   std::vector<Bytes> segments;
+  segments.reserve(40);
   for (std::uint32_t i = 0; i < 40; ++i) segments.push_back(segment(i));
   const Bytes frame = deliver(segments).at(0);
   for (int i = 0; i < 100; ++i) {  // Two come for each that is taken.
@@ -349,6 +352,7 @@ TEST_P(Tun, ASearchForTheQueuesEndKeepsItsOrderAndSaysWhetherItGotThere) {
 
 TEST_P(Tun, ARejectedJoinedWriteIsRepeatedASegmentAtATime) {
   std::vector<Bytes> segments;
+  segments.reserve(3);
   for (std::uint32_t i = 0; i < 3; ++i) segments.push_back(segment(i));
   // A socket refuses a message longer than its buffer, but takes short ones until that is overdrawn.
   const int buffer = 0;

@@ -8,7 +8,7 @@ namespace plantain {
 
 // The message of the InputError that `read` throws.
 template <typename Read>
-std::string refusal_of(Read read) {
+std::string refusal_of(const Read& read) {
   try {
     read();
   } catch (const InputError& error) {

@@ -14,6 +14,7 @@
 #include <boost/asio/write.hpp>
 #include <list>
 #include <thread>
+#include <tuple>
 
 #include "common/base/thread_priority.hpp"
 
@@ -156,7 +157,7 @@ class StreamServer::Loop {
 
   void hang_up(const ClientPtr& client) {
     error_code already_gone;
-    client->socket.close(already_gone);
+    std::ignore = client->socket.close(already_gone);
     stop_awaiting(client);
   }
 

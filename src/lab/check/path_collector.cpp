@@ -26,6 +26,7 @@ void PathCollector::see(const Packet& packet, PathBook& paths) {
 
 void PathCollector::finish_source(RouterIndex source, const PathBook& paths) {
   std::vector<std::pair<std::uint64_t, RouterIndex>> busiest;
+  busiest.reserve(uses_.size());
   for (const auto& [destination, use] : uses_) busiest.emplace_back(use.packets, destination);
   std::sort(busiest.rbegin(), busiest.rend());
   busiest.resize(std::min(busiest.size(), kMostPairs / evidence_.topology.routers().size() + 1));

@@ -24,6 +24,7 @@ constexpr int kLargestNiceStep = 9;
 // its number of links, as its hardware would.
 std::vector<int> nice_by_size(const Topology& topology) {
   std::vector<double> links;
+  links.reserve(topology.routers().size());
   for (RouterIndex router = 0; router < topology.routers().size(); ++router) {
     links.push_back(static_cast<double>(std::max<std::size_t>(topology.links_of(router).size(), 1)));
   }

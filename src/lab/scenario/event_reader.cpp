@@ -147,6 +147,7 @@ Duration read_stall_time(const TomlValue& milliseconds) {
 
 EventKind read_event_kind(const TomlValue& word) {
   std::vector<std::string_view> words;
+  words.reserve(raw(EventKind::kShrink));
   for (std::size_t kind = 0; kind < raw(EventKind::kShrink); ++kind)
     words.push_back(to_string(static_cast<EventKind>(kind)));
   return static_cast<EventKind>(word.position_in(words));

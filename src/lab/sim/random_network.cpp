@@ -182,6 +182,7 @@ Topology draw_topology(Random& random, std::optional<std::size_t> routers) {
   random.shuffle(links);
   Topology topology(shape.name);
   std::vector<RouterIndex> renamed;
+  renamed.reserve(count);
   for (std::size_t i = 0; i < count; ++i) renamed.push_back(topology.add_router({fmt::format("r{}", i + 1)}));
   random.shuffle(renamed);
 

@@ -75,6 +75,7 @@ TrafficModel::TrafficModel(const Scenario& scenario)
 // the lanes in turn, like cards, so that each lane's share has a closed form.
 void TrafficModel::add_bulk(const TrafficSettings& traffic, Random& random) {
   std::vector<Stream> senders;
+  senders.reserve(traffic.pairs.size());
   for (const RouterPair& pair : traffic.pairs)
     senders.push_back({.source = pair.source, .destination = pair.destination});
   if (senders.empty()) {

@@ -16,6 +16,7 @@ std::string prefix_lines(const Json& prefixes) {
 std::string few_prefixes(const Json& entry) {
   const auto count = entry.at("prefix_count").get<std::size_t>();
   std::vector<std::string> words;
+  words.reserve(std::min(kPrefixesInATable, count));
   for (std::size_t i = 0; i < std::min(kPrefixesInATable, count); ++i)
     words.push_back(cell(entry.at("prefixes").at(i)));
   if (count > words.size()) words.push_back(fmt::format("and {} more", count - words.size()));

@@ -35,6 +35,7 @@ std::vector<SampledPair> planned_flows(const Graph& graph, std::span<const Deman
       continue;
     }
     std::vector<Carrier> carriers;
+    carriers.reserve(plan.paths.size());
     for (const EdgePath& path : plan.paths)
       carriers.push_back({clean_cost(graph, path), plan.status == PairStatus::kFound && carriers.size() < 2});
     const BucketCounts quotas = bucket_quotas(carriers, {});

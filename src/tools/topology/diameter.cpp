@@ -45,6 +45,7 @@ std::size_t farthest_from(const GraphShape& shape, std::span<const RouterIndex> 
   std::vector<Roots> reached(shape.node_count());
   std::vector<Roots> arriving(shape.node_count());
   std::vector<std::pair<NodeIndex, Roots>> front;
+  front.reserve(roots.size());
   for (std::size_t i = 0; i < roots.size(); ++i)
     front.emplace_back(roots[i], reached[roots[i]] = Roots{1} << i);
   std::vector<NodeIndex> next;
