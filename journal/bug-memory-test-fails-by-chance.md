@@ -11,3 +11,5 @@ The first six were all gains, so we ran 300 rounds. The medians of 20 rose by 1 
 
 That version failed once in nine runs of the second test, when one router grew by 2.7 KB, probably a queue that reached a new length. The test now takes the least gain of four spans of five rounds, each between medians of three.
 The limits for a round are as before. A model-run second reading found that it catches any steady leak that the old one did.
+
+The 2.7 KB was no queue. [eased-checks.md](eased-checks.md) has the cause, and restores the comparison over 20 rounds.

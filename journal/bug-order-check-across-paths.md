@@ -9,3 +9,5 @@
 With six networks on four cores, the check broke once in six runs of the lab. A packet left its ingress 640 ms late, behind a later one. One of that router's links was cut just then, and the packet left about when that link returned.
 So it had most likely lain on that link, and been taken back. The check excuses a hand-over, but knew one only by a refused copy, and the lab's cuts show none.
 It now also excuses a packet that was passed inside a router with a failed link, after 20 ms there. Whether the two earlier reorderings had this cause is not known.
+
+That guess was wrong: the capture does show what is sent into a cut. [eased-checks.md](eased-checks.md) has the cause, and the rule that replaced this one.

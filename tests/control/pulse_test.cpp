@@ -53,7 +53,9 @@ TimesToFind times_to_find(bool has_pulses, bool (*is_lost)(const Flight&)) {
 TEST(Pulses, ReplaceAnIdleLinksPollsAndBeats) {
   IdleLink link(40ms);
   EXPECT_LE(link.count_in(9s, is_report), 15) << "polls would take 270";
-  EXPECT_LE(link.count_in(9s, [](DatagramKind) { return true; }), 2 * (90 + 9) + 15);
+  EXPECT_LE(link.count_in(9s, [](DatagramKind kind) { return kind != DatagramKind::kBeat; }), 2 * 90 + 15);
+  // Only these show that news would cross.
+  EXPECT_LE(link.count_in(9s, [](DatagramKind kind) { return kind == DatagramKind::kBeat; }), 2 * 9);
 }
 
 TEST(Pulses, OfRoutersInStepNeedOneLookAtMost) {

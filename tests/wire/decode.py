@@ -18,7 +18,7 @@ VERSION, ADVERT = 2, 1
 HELLO, CONTROL, BEAT, REPORT, DATA, LANES = 1, 2, 3, 32, 64, 16
 IP_PACKET, PROBE, ANSWER, DETOURED_REPORT = range(4)
 ENVELOPE, TAG, STATUS, DIGEST_AT, PREFIX, RECORD_HEADER = 16, 16, 26, 18, 14, 14
-RECORD_FIELDS, COMPLETED = struct.Struct("<HBBHHBBHB"), 4
+RECORD_FIELDS, COMPLETED, WAITED_AT = struct.Struct("<HBBHHBBHB"), 4, 13
 IP_AND_UDP = {4: struct.Struct("!8xB3x4s4sHH4x"), 6: struct.Struct("!7xB16s16sHH4x")}  # by IP version
 BALLAST_ID = bytes.fromhex("ba11")  # see ballast.py
 LINK_PARTS, LOSSY, SUSPECT = 3, 128, 192
@@ -32,7 +32,7 @@ Delivered = namedtuple("Delivered", "time router packet ttl source")
 # `end` sent it, to `receiver`. `overtaken`: the underlay let a later datagram pass its own.
 # It lay in the datagrams of `stream` from `counter` to `last_counter`.
 Hop = namedtuple("Hop", "time end receiver packet kind stream counter last_counter overtaken mark egress to "
-                        "path_id stamped_at is_completed trail")
+                        "path_id stamped_at is_completed trail waited")
 Repair = namedtuple("Repair", "time end stream counter")  # a data datagram that is sent again
 # Counters that a report refuses. It `has_arrived` if it was seen on the last link to their sender.
 Refusal = namedtuple("Refusal", "time stream first last has_arrived")
@@ -347,7 +347,7 @@ class Decoder:
         self.observations.append(Hop(time, direction.end, direction.far[0], packet, kind,
                                      direction.stream(datagram_kind), *counters, overtaken, mark, egress,
                                      (to_router, to_port), path_id, stamped_at, bool(flags & COMPLETED),
-                                     trail))
+                                     trail, record[WAITED_AT]))
 
 
 class Capture(Decoder):

@@ -15,7 +15,6 @@ BEFORE_FORGETTING_S = 4  # by then the paths are final, and dropping a spare mus
 LONGEST_HOLD_S = 3  # of a link that has flapped (rule L4)
 LONGEST_WAIT_S = 15  # of a packet, in a paused router
 PLANNED = ("cost", "keys", "drain", "undrain", "bad_file", "add_prefixes", "own", "stop", "restart")
-LEAST_TIME_ON_A_CUT_LINK_S = 0.02
 
 
 def mended_but_graded(timeline, grades, time):
@@ -23,6 +22,27 @@ def mended_but_graded(timeline, grades, time):
     since = time - LONGEST_HOLD_S
     return {end for end in {grade.end for grade in grades if since < grade.time < time}
             if any(end not in state.working for state in timeline.states_between(since, time))}
+
+
+def had_just_lost_a_link(timeline, router, start, end):
+    """By the plan: for some of that time, and since at most 2 s before it."""
+    lately = timeline.states_between(start - RECOVERY_S, end)
+    worked = {each: state.far_end[each][0] for state in lately for each in state.working if each[0] == router}
+    return any(not worked.keys() <= state.working for state in timeline.states_between(start, end)) or any(
+        neighbor in worked.values() and start - RECOVERY_S < event["until"] and event["at"] < end
+        for event, neighbor in timeline.process_ends)
+
+
+def was_taken_back_unsent(timeline, earlier, later):
+    """A quiet link keeps its packets back, so one that is handed over may show no first copy (rule L8). The
+    router in which it was passed must have added more to its `waited` than to the other's."""
+    came, lead = earlier.sent.time, 0
+    for hop, other in zip(earlier.hops, later.hops):
+        if other.time < hop.time:
+            return hop.waited - other.waited > lead \
+                and had_just_lost_a_link(timeline, hop.end[0], came, hop.time)
+        came, lead = hop.time, hop.waited - other.waited
+    return False
 
 
 @dataclass(repr=False)
@@ -229,20 +249,6 @@ class PacketJudge(Judge):
             else:
                 self.counts["uncarriable"] += 1
 
-    def _was_taken_back_unseen(self, earlier, later):
-        """A link that the lab has cut shows no packet. So one may have lain on such a link, if it was passed
-        inside a router where one had just failed."""
-        came = earlier.sent.time
-        for hop, other in zip(earlier.hops, later.hops):
-            if other.time < hop.time:
-                then = self.timeline.states_between(came, hop.time)
-                lately = self.timeline.states_between(came - RECOVERY_S, hop.time)
-                worked = {end for state in lately for end in state.working if end[0] == hop.end[0]}
-                return self.network.is_in_lab and hop.time > came + LEAST_TIME_ON_A_CUT_LINK_S \
-                    and any(end not in state.working for state in then for end in worked)
-            came = hop.time
-        return False
-
     def _order(self):
         """A flow's packets on one path stay in order. One that a link reordered or lost may fall behind later
         ones, but may not pass an earlier one."""
@@ -255,7 +261,7 @@ class PacketJudge(Judge):
                 key = journey.sent.flow, journey.path, journey.hops[-1].mark if journey.hops else 0
                 for earlier in filter(None, map(last_on_path.get, {key, (*key[:2], 0)})):
                     in_order = earlier.deliveries[0].time <= journey.deliveries[0].time \
-                        or self._was_taken_back_unseen(earlier, journey)
+                        or self.network.is_in_lab and was_taken_back_unsent(self.timeline, earlier, journey)
                     self.verdicts["flow_stays_in_order"].expect(in_order, earlier, journey)
                 if any(hop.overtaken for hop in journey.hops):
                     self.counts["reordered by the underlay"] += 1

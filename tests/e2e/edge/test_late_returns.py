@@ -114,7 +114,7 @@ def is_delivered_again_after_a_restart(network, source):
     network.start()
     receiver, upstream = Customer(b), Customer(border)
     sender = Customer(a) if source.startswith("10.1.") else upstream
-    for attempt in range(10):  # A busy host may not restart it in time.
+    for attempt in range(5):  # A busy host may not restart it in time.
         payload = b"once %d" % attempt
         wait_for(lambda: sender.send(receiver.address, b"ready " + payload, source) or
                  b"ready " + payload in receiver.received, "a way")
@@ -146,7 +146,7 @@ def test_a_packet_that_a_customer_kept_for_half_a_second_is_known_after_a_stall(
     border.config["prefixes"].append("0.0.0.0/0")
     network.start()
     sender, receiver, upstream = Customer(a), Customer(b), Customer(border)
-    for attempt in range(10):  # On a busy host it may wait so long that it is dropped as stale.
+    for attempt in range(5):  # On a busy host it may wait so long that it is dropped as stale.
         payload, began = b"once %d" % attempt, time.monotonic()
         sender.send(receiver.address, payload)
         receiver.wait_for(payload)

@@ -14,12 +14,12 @@ pytestmark = [pytest.mark.root, pytest.mark.big, pytest.mark.usefixtures("calm_h
 MOST_FAILURES = 5
 
 
-def reasons_for_failures(a, b, sites, fail, mend):
+def failures(a, b, sites, fail, mend):
     for _ in range(MOST_FAILURES):
         stream = Stream(a, b, 4).run_for(400)
         fail()
         wait_for(lambda: a.port(b)["status"] != "up", "the failure to be found")
-        yield {a.port(b)["reason"], *(site.port(b)["reason"] for site in sites)}
+        yield
         stream.stop()
         mend()
         ends = [(site, other) for site in (a, b, *sites) for other in site.ports]
@@ -42,22 +42,35 @@ def test_a_cut_is_proved_by_a_way_round_and_loses_nothing(network):
         a.mend()
         b.mend()
 
-    assert any(proofs() > earlier[-1] for _ in reasons_for_failures(a, b, [d], cut, mend))
+    assert any(proofs() > earlier[-1] for _ in failures(a, b, [d], cut, mend))
     assert a.port(b)["link"]["inquiries"] > 0
     stream.run_for(20).expect_delivered()
 
 
 def test_a_paused_router_is_lost_by_all_its_neighbours_and_no_link_is_blamed(network):
     a, b, c = build(network, "ab ac bc", timers={})
+    earlier = []
+
+    def logs():
+        return a.router.log() + c.router.log()
+
+    def proofs():
+        return logs().count("other routers have lost that neighbour too")
 
     def pause():
+        earlier.append(proofs())
         b.router.pause()
-        wait_for(lambda: c.port(b)["status"] != "up", "the other neighbour to find it")
 
-    def resume():
-        # A quicker return would refute a proof, and none would be believed for a minute (rule L13).
-        wait_for(lambda: a.port(b)["status"] == c.port(b)["status"] == "down", "the sessions to end")
+    def is_proved_after_a_quick_return():
+        """The return refutes the proof (rule L13), so only the logs still show it."""
         b.router.process.send_signal(signal.SIGCONT)
+        wait_for(lambda: a.port(b)["status"] == c.port(b)["status"] == "up", "its return")
+        return proofs() > earlier[-1]
 
-    assert any("neighbor_lost" in reasons for reasons in reasons_for_failures(a, b, [c], pause, resume))
-    assert "still answers by a way round" not in a.router.log() + c.router.log()
+    def renew_sessions():
+        """No case opens on a link whose neighbour has just been late (rule L11)."""
+        b.router.stop()
+        b.start(b.router)
+
+    assert any(is_proved_after_a_quick_return() for _ in failures(a, b, [c], pause, renew_sessions))
+    assert "still answers by a way round" not in logs()

@@ -1,5 +1,5 @@
 """A router's live bytes follow what it holds now, and not what it has been through."""
-from itertools import pairwise
+import time
 from statistics import median
 
 import pytest
@@ -19,19 +19,26 @@ def live_bytes(router):
     return min(router.counter("memory", "live_heap_bytes") for _ in range(5))
 
 
-def gains_per_round(routers, work):
-    """A leak gains in every span of rounds, but a queue that reaches a new length only in some.
+def sizes_at_rest(routers):
+    """The least of each over 2.5 s. For 1.8 s of that it may remember former costs (rule P2): up to 4 KB."""
+    readings, end = [], time.monotonic() + 2.5
+    while len(readings) < 2 or begun < end:
+        begun = time.monotonic()
+        readings.append([live_bytes(router) for router in routers])
+        time.sleep(0.1)
+    return list(map(min, zip(*readings)))
 
-    In one round a size wavers by a kilobyte or two, since glibc may hand out more than was asked for.
-    """
-    warm_up, span, readings = 2, 5, 3
+
+def gains_per_round(routers, work):
+    """The first rounds grow queues to their length. After those, sizes waver by a kilobyte or so, since glibc
+    may hand out a larger block than was asked for. So a leak is told by its sum over many rounds."""
+    warm_up, compared, apart = 2, 3, 20
     sizes = []
-    for _ in range(warm_up + 4 * span + readings):
+    for number in range(-warm_up, apart + compared):
         work()
-        sizes.append([live_bytes(router) for router in routers])
-    courses = [[median(course[first:first + readings]) for first in range(warm_up, len(course), span)]
-               for course in zip(*sizes)]
-    return [min(after - before for before, after in pairwise(course)) / span for course in courses]
+        if number >= 0 and number % apart < compared:
+            sizes.append(sizes_at_rest(routers))
+    return [(median(course[compared:]) - median(course[:compared])) / apart for course in zip(*sizes)]
 
 
 def test_the_counter_and_the_metric_show_what_a_router_holds(network):

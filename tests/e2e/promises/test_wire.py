@@ -18,7 +18,7 @@ from by_hand import design  # noqa: E402
 from decode import FLOODED, Advert, Alarm, Decoder, Direction, Graded, Repair, Silence  # noqa: E402
 from decode import on_steady_clock  # noqa: E402
 from judge_control import ControlJudge  # noqa: E402
-from judge_packets import mended_but_graded  # noqa: E402
+from judge_packets import mended_but_graded, was_taken_back_unsent  # noqa: E402
 from merge import gaps_told, played_events, troubles, unplanned_stalls  # noqa: E402
 from obstacle import Obstacle  # noqa: E402
 from witness import LAYOUT, WITNESS_PORT, Witness  # noqa: E402
@@ -173,6 +173,26 @@ def test_a_farther_owner_needs_a_recent_grade_of_a_link_that_really_failed(grade
     timeline = SimpleNamespace(states_between=lambda start, _: [
         SimpleNamespace(working={(1, 2)} if start < mended else {(1, 1), (1, 2)})])
     assert bool(mended_but_graded(timeline, [grade], 7)) == excuses
+
+
+@pytest.mark.parametrize("waits, later_waits, fault, excuses", [
+    ((0, 10), (0, 0), {"cut": (2, 3)}, True), ((0, 10), (0, 0), {"restarted": 3}, True),
+    ((0, 0), (0, 0), {"cut": (2, 3)}, False), ((10, 10), (0, 0), {"cut": (2, 3)}, False),
+    ((0, 13), (0, 13), {"cut": (2, 3)}, False), ((0, 10), (0, 0), {"cut": (1, 4), "restarted": 4}, False)],
+    ids=["cut", "restart", "not_kept", "kept_elsewhere", "both_read_late", "faults_elsewhere"])
+def test_a_packet_may_be_passed_only_where_it_was_kept_for_a_failed_link(waits, later_waits, fault, excuses):
+    """It is passed in router 2. Each port has the number of its neighbour."""
+    def journey(times, waited):
+        return SimpleNamespace(sent=SimpleNamespace(time=times[0]), hops=[
+            SimpleNamespace(time=time, end=end, waited=wait)
+            for end, time, wait in zip([(1, 2), (2, 5)], times, waited)])
+
+    far_end = {end: end[::-1] for end in [(1, 2), (1, 4), (2, 1), (2, 3), (2, 5)]}
+    timeline = SimpleNamespace(
+        process_ends=[({"at": 4.9, "until": 4.9}, fault.get("restarted"))], states_between=lambda start, _: [
+            SimpleNamespace(far_end=far_end, working=set(far_end) - {start > 4 and fault.get("cut")})])
+    earlier, later = journey((5, 5.06), waits), journey((5.02, 5.03), later_waits)
+    assert was_taken_back_unsent(timeline, earlier, later) == excuses
 
 
 def test_a_host_whose_record_is_lost_has_told_the_others_what_it_missed():
