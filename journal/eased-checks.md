@@ -17,9 +17,9 @@ Each of these commits made a test pass by asking less. For each we put the old c
 
 The least gain of four spans passes a leak that comes in steps, such as a vector that doubles. The test again compares two sets of rounds that lie 20 apart, at the same limits.
 
-Put back as it was, it failed one crowded run of four. The sizes showed no queue that grew once, as we had thought, but a saw of 3 to 4 KB in every router, about five rounds long.
+Put back as it was, it failed one crowded run of four. The sizes showed no queue that grew once, as we had thought, but a saw of up to 4 KB, about five rounds long.
 That fits what a router remembers of former costs for 1.4 to 1.8 s (P2), read at a drifting phase. Each reading is now the least over 2.5 s without work, and the saw is gone.
-In ten crowded runs the changes gained at most 208 bytes in 20 rounds, against a limit of 1,920, and the reloads at most 1,680, against 5,120. Each test takes about 12 s longer.
+In ten crowded runs the changes gained at most 192 bytes in 20 rounds, against a limit of 1,920, and the reloads at most 1,680, against 5,120. Each test takes about 12 s longer.
 
 ## Five tries
 
@@ -32,7 +32,7 @@ A router that has just been paused is late, and no case opens on a link with lat
 
 The paused router again returns as soon as its neighbour has noticed, and no link may be blamed for that. The proof must come before the return, and is read from the logs.
 After a try without one the router is restarted, so that the next starts as the first did. Side by side on crowded cores, this and the eased test each passed 35 runs of 35.
-With ten test networks on the four cores it failed 1 of 25: the timers took all five pauses, as they should on such a host. The test runs alone in CI.
+With nine test networks on the four cores it failed 1 of 25: the timers took all five pauses, as they should on such a host. The test runs alone in CI.
 
 ## The service check
 
@@ -61,7 +61,7 @@ unless every packet that is rerouted first waits for all that its old link holds
 Taking back a quiet link's queue at each change of routes would help these two cases, but not a link that goes quiet later. We did not build it.
 
 The excuse asked only that the packet had lain in the router for 20 ms, so it passed any reordering there, such as in the queue of held packets. The wire does tell: a hand-over adds to the record's `waited`, and holding does not.
-In both cases A's had risen by 36 to 40 ms and B's by none. The check now asks for that in place of the 20 ms, still only in the lab and within 2 s of a failure of one of that router's links.
+In both cases A's had risen by 32 to 40 ms and B's by none. The check now asks for that in place of the 20 ms, still only in the lab and within 2 s of a failure of one of that router's links.
 A neighbour's restart now counts as such a failure. It did not before, so the eased check failed the second run too. Both captures pass, as did eight more crowded runs.
 
 ## Datagrams on an idle link

@@ -21,11 +21,10 @@ def live_bytes(router):
 
 def sizes_at_rest(routers):
     """The least of each over 2.5 s. For 1.8 s of that it may remember former costs (rule P2): up to 4 KB."""
-    readings, end = [], time.monotonic() + 2.5
-    while len(readings) < 2 or begun < end:
-        begun = time.monotonic()
-        readings.append([live_bytes(router) for router in routers])
+    readings = []
+    for _ in range(25):
         time.sleep(0.1)
+        readings.append([live_bytes(router) for router in routers])
     return list(map(min, zip(*readings)))
 
 
