@@ -25,6 +25,6 @@ The rule itself, its 2 s and its ranges are as they were. The search still says 
 **Tests.** `Mixtures.*` has the smallest case, every hop of the real journeys, and drawn networks on which the search must agree both ways with trying every mixture. The old search fails all three.
 The new one agreed on 300,000 drawn networks. The old comparison missed the fault on its one network with costs of 1 to 3; the new one's 3,000 show it once.
 
-**Search.** @@
+**Search.** With the fix, 10,000 schedules with `--restarts` (seeds from 66,200,000) broke promises 1, 2 and 5 nowhere, and none was left unjudged. They compare 4.3 times as many advertisements for promise 5 as ordinary ones. 18 broke recovery.
 
 **Wrong guess.** That the four quick restarts, with old and empty disks, had muddled the order of r7's advertisements in the checker.
