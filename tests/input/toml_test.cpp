@@ -94,6 +94,15 @@ TEST(Toml, DotsInValuesAndCommentsAndRepeatedHeadersAreNotLimited) {
   EXPECT_EQ(parse_toml(text, "f").table({"a", "b", "c", "d"}).required("d").array().size(), 1000);
 }
 
+TEST(Toml, EachOfManyTablesMayRepeatTheSameDottedKeys) {
+  const std::string routers = repeated(65'535, "[[a]]\nb.c = {0}\n  b.d={0}\n[a.e]\n[[a.f]]\n[[a.f]]\n[[g]]\n");
+  const std::string inline_routers = "h = [" + repeated(65'535, "{{ b.c = {0}, b.d = {0} }},") + "]\n";
+  const TomlTable top = parse_toml(inline_routers + routers, "f").table({"a", "g", "h"});
+  for (const char* key : {"a", "h"})
+    EXPECT_EQ(top.required(key).array().back().member("b")->member("d")->integer(0, 65'535), 65'534);
+  EXPECT_EQ(top.required("a").array().back().member("f")->array().size(), 2);
+}
+
 TEST(Toml, AChoiceMapsAWordToItsValue) {
   const std::vector<std::pair<std::string_view, int>> disks{{"kept", 1}, {"empty", 2}};
   EXPECT_EQ(value_of("'empty'").choice(disks), 2);

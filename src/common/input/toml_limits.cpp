@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <set>
-#include <utility>
 
 #include "common/input/input_error.hpp"
 
@@ -12,6 +11,7 @@ namespace plantain {
 namespace {
 
 constexpr std::size_t kMaxTables = 500;
+constexpr std::size_t kMostDotsInASetting = 2;
 
 // The length of the string that `text` starts with. If it is malformed, the parser stops there anyway.
 std::size_t string_length(std::string_view text) {
@@ -29,31 +29,41 @@ std::size_t string_length(std::string_view text) {
   return text.size();
 }
 
-// Counts each dot in a key, and each header that differs from the earlier ones.
+// Counts the dots of each key and header that differs from the earlier ones, and each such header. A deep one
+// counts every time, since inline tables can nest it in itself.
 class TableCount {
  public:
   // Takes the string, comment or character that `rest` starts with, and returns its length.
   std::size_t take(std::string_view rest) {
     const char letter = rest.front();
-    if (letter == '"' || letter == '\'') return string_length(rest);
     if (letter == '#') return std::min(rest.find('\n'), rest.size());
-    if (letter == '.') ++(header_ != nullptr ? key_dots_ : pending_dots_);
-    if (letter == '=') key_dots_ += pending_dots_;
-    if (letter == '=' || letter == ',' || letter == '\n') pending_dots_ = 0;
+    if (name_ == nullptr && letter != ' ' && letter != '\t') name_ = rest.data();
+    if (letter == '"' || letter == '\'') return string_length(rest);
+    if (letter == '.') ++dots_;
+    if (letter == '=' && dots_ > 0) count({name_, rest.data()}, dots_);
     if (open_brackets_ == 0 && (letter == '=' || letter == '\n')) in_value_ = letter == '=';
-    if (letter == '[' && open_brackets_++ == 0 && !in_value_) header_ = rest.data();
-    if (letter == ']' && --open_brackets_ == 0 && header_ != nullptr)
-      headers_.emplace(std::exchange(header_, nullptr), rest.data());
+    if (letter == '[' || letter == '{') ++open_brackets_;
+    if ((letter == ']' || letter == '}') && --open_brackets_ == 0 && !in_value_)
+      count({name_, rest.data()}, dots_ + 1);
+    if (letter == '=' || letter == ',' || letter == '{' || letter == '\n') {
+      name_ = nullptr;
+      dots_ = 0;
+    }
     return 1;
   }
 
-  std::size_t total() const { return key_dots_ + headers_.size(); }
+  std::size_t total() const { return total_; }
 
  private:
-  std::size_t key_dots_ = 0;
-  std::size_t pending_dots_ = 0;  // Of a key if "=" follows, else of a number.
-  std::set<std::string_view> headers_;
-  const char* header_ = nullptr;  // Where the open one starts.
+  void count(std::string_view name, std::size_t tables) {
+    if (names_.insert(name.substr(0, name.find_last_not_of(" \t") + 1)).second || dots_ > kMostDotsInASetting)
+      total_ += tables;
+  }
+
+  std::size_t total_ = 0;
+  std::set<std::string_view> names_;
+  const char* name_ = nullptr;  // Where the present key, header or value starts,
+  std::size_t dots_ = 0;        // and its dots so far.
   int open_brackets_ = 0;
   bool in_value_ = false;
 };
