@@ -7,4 +7,5 @@
 - **Not chosen.** A new port for the stand-in would leave a lasting replacement in plain text. It would also renumber a link whose addresses are merely changed.
 - **Tests.** `StandIn.AnEncryptedLinkReturnsSoBesideIt` and `StandIn.TheInventoryCanKeepALinkBesideItPlain`.
 - **Cost.** A link that really is new may be encrypted though nobody asked.
-- **Left.** The other settings stay with the stand-in. `StandIn.StillKeepsTheOtherSettingsOfALinkThatReturns` is expected to fail.
+- **The other settings** at first stayed with the stand-in. Now a link that takes over another's ports leaves a record of them, and one that comes as a new link on that wire gets them back. Both ends are in one file, so that a run which is cut short cannot part them.
+  A link that returns *in place of* its stand-in still takes over that one's settings: it looks the same as addresses that are changed and changed back, which must not revert later edits. Test: `StandIn.EachLinkThatReturnsBesideOthersHasTheSettingsThatItLeftWith`.

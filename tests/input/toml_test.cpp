@@ -95,7 +95,8 @@ TEST(Toml, DotsInValuesAndCommentsAndRepeatedHeadersAreNotLimited) {
 }
 
 TEST(Toml, EachOfManyTablesMayRepeatTheSameDottedKeys) {
-  const std::string routers = repeated(65'535, "[[a]]\nb.c = {0}\n  b.d={0}\n[a.e]\n[[a.f]]\n[[a.f]]\n[[g]]\n");
+  const std::string routers =
+      repeated(65'535, "[[a]]\nb.c = {0}\n  b.d={0}\n[a.e]\n[[a.f]]\n[[a.f]]\n[[g]]\n");
   const std::string inline_routers = "h = [" + repeated(65'535, "{{ b.c = {0}, b.d = {0} }},") + "]\n";
   const TomlTable top = parse_toml(inline_routers + routers, "f").table({"a", "g", "h"});
   for (const char* key : {"a", "h"})

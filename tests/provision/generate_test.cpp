@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <regex>
@@ -558,9 +557,60 @@ TEST_F(StandIn, TheInventoryCanKeepALinkBesideItPlain) {
   EXPECT_FALSE(port_on_return(", encrypt = false").encrypt);
 }
 
-TEST_F(StandIn, StillKeepsTheOtherSettingsOfALinkThatReturns) {
-  const PortSettings port = port_on_return();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(port.mtu, 1400), "port.mtu");
+TEST_F(StandIn, ALinkReturnsBesideItWithItsOtherSettingsToo) { EXPECT_EQ(port_on_return().mtu, 1400); }
+
+// Each wire has settings of its own, which the inventory gives only the first time. A link that comes while
+// another is in service on its ports takes over that one's.
+TEST_F(StandIn, EachLinkThatReturnsBesideOthersHasTheSettingsThatItLeftWith) {
+  const std::vector<std::vector<std::vector<int>>> histories{{{0}, {1}, {1, 0}},
+                                                             {{0}, {1}, {0, 1}},
+                                                             {{0}, {1}, {2}, {1, 2, 0}},
+                                                             {{0}, {}, {1}, {1, 0}},
+                                                             {{0}, {1}, {}, {0, 1}},
+                                                             {{0}, {1}, {}, {0}, {0, 1}},
+                                                             {{0, 1}, {2, 3}, {3, 2, 1, 0}},
+                                                             {{0}, {1}, {1, 2}, {1}, {1, 0}, {1, 0, 2}}};
+  for (const auto& history : histories) {
+    SCOPED_TRACE(testing::PrintToString(history));
+    fs::remove_all(folder);
+    std::set<int> seen;
+    for (const std::vector<int>& wires : history) {
+      Pairs links{{"a", "c"}, {"b", "c"}};
+      std::string inventory = "router = []\n";
+      for (const int wire : wires) {
+        inventory += fmt::format("[[link]]\nname = ['b', 'a', {0}]\ninterfaces = ['b{1}', 'a{1}']\n",
+                                 links.size() - 2, wire);
+        if (seen.insert(wire).second)
+          inventory += fmt::format(
+              "mtu_bytes = 140{0}\nencrypt = {1}\nstandby = {1}\ndrained = {1}\ncapacity_mbps = 1{0}\n"
+              "tags = ['t{0}']\nends = [{{ description = 'b{0}' }}, {{ description = 'a{0}' }}]\n",
+              wire, wire % 2 == 0);
+        links.emplace_back("b", "a");
+      }
+      generate(links, inventory);
+      for (const char* name : {"a", "b"}) {
+        const RouterConfig router = config(name);
+        ASSERT_EQ(router.interfaces.size(), wires.size());
+        for (const auto& [number, interface] : router.interfaces) {
+          const PortSettings& port = *std::ranges::find(router.router.ports, number, &PortSettings::number);
+          const int wire = interface.back() - '0';
+          EXPECT_EQ(std::tuple(port.description, port.mtu, port.capacity_mbps, port.tags.at(0)),
+                    std::tuple(interface, 1400 + wire, 10 + wire, fmt::format("t{}", wire)));
+          EXPECT_THAT((std::array{port.encrypt, port.standby, port.drained}), testing::Each(wire % 2 == 0));
+        }
+      }
+    }
+  }
+}
+
+TEST_F(StandIn, ALinkThatHadItsOwnKeyReturnsBesideItWithAnother) {
+  generate({{"a", "b"}}, R"(link = [{ name = ["a", "b"], interfaces = ["a0", "b0"], key_ids = [3] }])");
+  const std::string stand_in = R"(link = [{ name = ["a", "b"], interfaces = ["a1", "b1"] })";
+  generate({{"a", "b"}}, stand_in + "]");
+  generate({{"a", "b"}, {"a", "b"}}, stand_in + R"(, { name = ["a", "b", 1], interfaces = ["a0", "b0"] }])");
+  EXPECT_EQ(config("a").router.ports.at(1).key_ids.size(), 1U);
+  EXPECT_EQ(keys("a", 1), keys("b", 1));
+  EXPECT_NE(keys("a", 1).at(0).secret, keys("a", 0).at(0).secret);
 }
 
 TEST_F(Generate, ANewLinkOnANewWireIsNotTakenForOneThatReturns) {

@@ -78,6 +78,8 @@ ExitCode generate(Options& options) {
   } catch (const std::filesystem::filesystem_error& error) {
     throw InputError(error.path1(), error.code().message());
   }
+  if (options.generate.is_dry_run)
+    fmt::print(stderr, "dry run: nothing was written{}\n", options.json ? "" : "; --json lists every change");
   return ExitCode::kOk;
 }
 
@@ -112,6 +114,7 @@ void define(CLI::App& plantain) {
           "Roll the links' own keys: add, then use, then drop. Reload every router after each")
       ->type_name("NAME")
       ->check(CLI::IsMember(steps).description(""));
+  command.add_flag("--dry-run", options->generate.is_dry_run, "Say what the run would do, and write nothing");
   command.add_flag("--json", options->json, "Print JSON");
   on_run(command, [options] { return generate(*options); });
 }

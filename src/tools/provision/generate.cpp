@@ -22,6 +22,7 @@
 #include "tools/provision/parallel_links.hpp"
 #include "tools/provision/port_wiring.hpp"
 #include "tools/provision/removed_ports.hpp"
+#include "tools/provision/replaced_links.hpp"
 #include "tools/provision/unlisted_files.hpp"
 
 namespace plantain {
@@ -245,18 +246,51 @@ std::vector<RouterConfig> with_removed_ports(const fs::path& folder, const Prese
 void recall_ports(const fs::path& folder, const Numbering& earlier, Draft& draft) {
   RouterConfig& config = draft.config;
   recall_removed_ports(folder, config);
-  const auto is_recalled = [&](const PortSettings& port) {
-    return find_port(*draft.before, port.number) == nullptr;
-  };
   std::erase_if(config.router.ports, [&](const PortSettings& port) {
-    const bool is_free = is_recalled(port) && !earlier.far_end({config.router.id, port.number});
+    const bool is_free =
+        find_port(*draft.before, port.number) == nullptr && !earlier.far_end({config.router.id, port.number});
     if (is_free) config.interfaces.erase(port.number);
     return is_free;
   });
-  for (PortSettings& port : config.router.ports) {
-    if (is_recalled(port) && !port.key_ids.empty())
+}
+
+bool is_in_service(const Draft& draft, PortNumber port) {
+  return draft.before && find_port(*draft.before, port) != nullptr;
+}
+
+// Returns a warning for each link that gets its old settings back.
+std::vector<std::string> follow_replacements(const Topology& topology, const NumberedTopology& numbered,
+                                             const Inventory& inventory, std::vector<Draft>& drafts,
+                                             ReplacedLinks& replaced, GivenRecord& record) {
+  std::vector<std::string> warnings;
+  for (LinkIndex index = 0; index < topology.links().size(); ++index) {
+    const auto end = [&](RouterIndex router, PortNumber port) {
+      const auto given = inventory.link_ends.find({index, router});
+      return ReplacedLinks::End{drafts[router].config, port, is_in_service(drafts[router], port),
+                                given != inventory.link_ends.end() ? given->second : InventoryLinkEnd{}};
+    };
+    const std::array ends{end(topology.links()[index].a, numbered.links[index].a.port),
+                          end(topology.links()[index].b, numbered.links[index].b.port)};
+    const std::array<PortNumber, 2> former = replaced.follow(ends);
+    for (const unsigned side : {0U, 1U}) {
+      if (former[side] == PortNumber::kNone) continue;
+      const RouterSettings& router = ends[side].config.router;
+      record.copy({router.id, former[side]}, ends[side].port);
+      warnings.push_back(
+          fmt::format("port {} of {} gets the settings that its link had before it was replaced",
+                      raw(ends[side].port), in_quotes(router.name)));
+    }
+  }
+  return warnings;
+}
+
+// The keys of a link that returns are gone.
+void note_unwired_ports(Draft& draft) {
+  for (PortSettings& port : draft.config.router.ports) {
+    if (!is_in_service(draft, port.number) && !port.key_ids.empty())
       draft.former_key_ids[port.number] = std::exchange(port.key_ids, {});
   }
+  draft.unwired_ports = draft.config.router.ports;
 }
 
 // What the map alone says of each port.
@@ -391,8 +425,8 @@ void apply_other_settings(const Topology& topology, const NumberedTopology& numb
   }
 }
 
-// A new link may be one that returns, whose port and settings its stand-in has taken over. So it is encrypted
-// if one beside it is, unless the inventory decides that for either.
+// A new link may be one that returns, though nothing shows it. So it is encrypted if one beside it is, unless
+// the inventory decides that for either.
 void encrypt_new_twins(Draft& draft, std::vector<std::string>& warnings) {
   const auto is_given = [&](const PortSettings& port) {
     const auto values = draft.given.ports.find(port.number);
@@ -475,11 +509,11 @@ void note_new_keys(const OwnKeys::Holder& holder, Draft& draft) {
 // Another router may have taken a renamed one's name, and so be about to write over its keys. They are moved
 // out of the way first, or a run that is cut short would leave it with the other's.
 void vacate_key_files(const std::vector<OwnKeys::Holder>& holders, const std::vector<Draft>& drafts) {
+  std::set<fs::path> wanted;
+  for (const OwnKeys::Holder& holder : holders) wanted.insert(holder.file);
   for (std::size_t router = 0; router < drafts.size(); ++router) {
     const OwnKeys::Holder& holder = holders[router];
-    if (holder.earlier_file.empty() || holder.held.empty() ||
-        std::ranges::count(holders, holder.earlier_file, &OwnKeys::Holder::file) == 0)
-      continue;
+    if (holder.held.empty() || !wanted.contains(holder.earlier_file)) continue;
     holder.save(holder.held, interim_key_file(drafts[router]));
     TomlEditor editor(drafts[router].text, drafts[router].file);
     editor.set(editor.document(), "key_file",
@@ -529,22 +563,45 @@ void prepare_update(Draft& draft) {
                                            fmt::join(draft.update.changes, "; ")));
 }
 
-GeneratedFile save(const Draft& draft, const UnlistedFiles& unlisted) {
+GeneratedFile outcome_of(const Draft& draft, const UnlistedFiles& unlisted) {
+  GeneratedFile file{draft.config.router.name, draft.file, FileOutcome::kCreated, draft.update.changes};
+  if (!draft.before) return file;
+  if (file.changes.empty() && (draft.was_retired || unlisted.left_by_earlier_run(draft.file)))
+    file.changes = {draft.was_retired ? "no longer retired" : "by an earlier run that was cut short"};
+  file.outcome = file.changes.empty() ? FileOutcome::kUnchanged : FileOutcome::kChanged;
+  return file;
+}
+
+std::vector<GeneratedFile> outcomes(const fs::path& folder, const Topology& topology,
+                                    const Numbering& earlier, const std::vector<Draft>& drafts,
+                                    const UnlistedFiles& unlisted) {
+  std::vector<GeneratedFile> files;
+  files.reserve(drafts.size());
+  for (const Draft& draft : drafts) files.push_back(outcome_of(draft, unlisted));
+  for (const auto& [name, id] : earlier.routers()) {
+    if (topology.find_router(name)) continue;
+    if (const fs::path file = folder / file_name(name, id); fs::exists(file) || fs::exists(retired(file)))
+      files.push_back({name, retired(file), FileOutcome::kRetired});
+  }
+  return files;
+}
+
+void save(const Draft& draft) {
   if (draft.was_retired) fs::rename(retired(draft.file), draft.file);
-  GeneratedFile saved{draft.config.router.name, draft.file, FileOutcome::kUnchanged, draft.update.changes};
   if (!draft.before) {
     save_config(draft.config, draft.file, Outlasts::kPowerCut);
-    saved.outcome = FileOutcome::kCreated;
-  } else if (!saved.changes.empty()) {
+  } else if (!draft.update.changes.empty()) {
     write_text_file(draft.file.native() + kPreviousEnding, draft.text, Readers::kOwnerOnly,
                     Outlasts::kPowerCut);
     write_text_file(draft.file, draft.update.text, Readers::kAsBefore, Outlasts::kPowerCut);
-    saved.outcome = FileOutcome::kChanged;
-  } else if (draft.was_retired || unlisted.left_by_earlier_run(draft.file)) {
-    saved.changes = {draft.was_retired ? "no longer retired" : "by an earlier run that was cut short"};
-    saved.outcome = FileOutcome::kChanged;
   }
-  return saved;
+}
+
+void require_writable(const fs::path& folder) {
+  fs::path nearest = folder;
+  while (!fs::exists(nearest)) nearest = nearest.parent_path();
+  if (::access((nearest / ".").c_str(), W_OK) != 0)
+    throw InputError(folder, std::generic_category().message(errno));
 }
 
 std::vector<fs::path> files_to_write(const std::vector<Draft>& drafts) {
@@ -597,15 +654,18 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
       recognise_links(topology, options.inventory, ids, earlier, present, present_files({}, remembered)));
   for (Draft& draft : drafts) {
     if (draft.before) recall_ports(folder, earlier, draft);
-    draft.unwired_ports = draft.config.router.ports;
   }
+  GivenRecord record(folder);
+  ReplacedLinks replaced(folder);
+  std::vector<std::string> warnings =
+      follow_replacements(topology, numbered, options.inventory, drafts, replaced, record);
+  for (Draft& draft : drafts) note_unwired_ports(draft);
   wire(topology, numbered, options.inventory, drafts);
   const UnlistedFiles unlisted(folder);
   require_no_port_added_by_hand(drafts, earlier, present, unlisted);
   require_distinct_addresses(drafts);
   OwnKeys own_keys(key_holders(drafts), folder / kNetworkKeyFile);
   const std::vector<SharedKey> new_keys = provide_keys(folder, drafts);
-  GivenRecord record(folder);
   // Nothing then says what came from an inventory, so a run for keys changes none of it.
   const bool is_blind = !record.exists() && !options.inventory.is_from_file && !earlier.routers().empty();
   const bool is_for_keys = options.keys.for_every_link || options.keys.step != RollStep::kNone;
@@ -613,7 +673,6 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   const auto keeps = options.inventory.is_from_file ? kNoMore
                      : is_blind && is_for_keys      ? kAll
                                                     : kLastInventory;
-  std::vector<std::string> warnings;
   const std::map<Address, PortSettings> in_map = ports_in_map(topology, numbered);
   for (Draft& draft : drafts)
     std::ranges::move(record.keep_given(draft.unwired_ports, in_map, draft.config, keeps),
@@ -627,6 +686,14 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   for (RouterIndex router = 0; router < drafts.size(); ++router)
     note_new_keys(own_keys.holders()[router], drafts[router]);
 
+  const std::vector<GeneratedFile> files = outcomes(folder, topology, earlier, drafts, unlisted);
+  std::ranges::move(warnings_for(drafts), std::back_inserter(warnings));
+  require_writable(folder);
+  if (options.is_dry_run) {
+    list(files);
+    return warnings;
+  }
+
   // The records go first: a run that is cut short can then be repeated.
   if (fs::create_directories(folder)) sync_folder(folder / "..");
   if (!turn) {
@@ -638,6 +705,7 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   }
   if (!is_blind) record.save();
   numbering.save(folder / kNumberingFile);
+  replaced.save();
   if (!new_keys.empty()) save_keys(new_keys, folder / kNetworkKeyFile);
   std::vector<fs::path> touched = files_to_write(drafts);
   std::ranges::move(spent_key_files(own_keys.holders(), drafts), std::back_inserter(touched));
@@ -649,20 +717,15 @@ std::vector<std::string> generate_configs(const Topology& topology, const Genera
   for (const OwnKeys::Holder& holder : own_keys.holders()) {
     if (!holder.to_write.empty()) holder.save(holder.to_write, holder.file);
   }
-  std::vector<GeneratedFile> files;
-  files.reserve(drafts.size());
-  for (const Draft& draft : drafts) files.push_back(save(draft, unlisted));
-  for (const auto& [name, id] : earlier.routers()) {
-    if (topology.find_router(name)) continue;
-    const fs::path file = folder / file_name(name, id);
-    if (fs::exists(file)) fs::rename(file, retired(file));
-    if (fs::exists(retired(file))) files.push_back({name, retired(file), FileOutcome::kRetired});
+  for (const Draft& draft : drafts) save(draft);
+  for (const GeneratedFile& each : files) {
+    const fs::path file = fs::path(each.file).replace_extension();
+    if (each.outcome == FileOutcome::kRetired && fs::exists(file)) fs::rename(file, each.file);
   }
   remove_spent_keys(folder, drafts, unlisted.follows_cut_run());
   sync_folder(folder);
   list(files);
   unlisted.forget_all();
-  std::ranges::move(warnings_for(drafts), std::back_inserter(warnings));
   return warnings;
 }
 

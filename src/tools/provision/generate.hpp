@@ -20,6 +20,7 @@ struct GenerateOptions {
   std::uint16_t loopback_port = 7000;  // For new routers that the inventory gives no address.
   bool for_service = false;            // Use the state folder and socket that the systemd unit provides.
   KeyOrder keys;
+  bool is_dry_run = false;  // List the files and warn as the real run would, and write nothing.
 };
 
 enum class FileOutcome { kCreated, kChanged, kUnchanged, kRetired };

@@ -73,6 +73,12 @@ std::vector<std::string> GivenRecord::keep_given(const std::vector<PortSettings>
   return warnings;
 }
 
+void GivenRecord::copy(Address from, PortNumber to) {
+  for (auto entry = entries_.lower_bound({from, ""}); entry != entries_.end() && entry->first == from;
+       ++entry)
+    entries_.emplace(Address{from.router, to}, entry->second);
+}
+
 void GivenRecord::note(RouterId router, const GivenSettings& given) {
   for (const auto& port : given.ports) {
     for_each_setting_of_maps([&](const char* name, auto /*setting*/) {

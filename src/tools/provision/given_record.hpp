@@ -26,6 +26,8 @@ class GivenRecord {
   std::vector<std::string> keep_given(const std::vector<PortSettings>& before,
                                       const std::map<Address, PortSettings>& in_map, RouterConfig& config,
                                       Keeps keeps);
+  // For a link that returns on another port.
+  void copy(Address from, PortNumber to);
   void note(RouterId router, const GivenSettings& given);
 
   bool has_keys_of(Address port) const { return entries_.contains({port, kKeyIds}); }

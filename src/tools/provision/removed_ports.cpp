@@ -15,6 +15,14 @@ fs::path file_of(const fs::path& folder, const RouterConfig& config) {
   return folder / fmt::format("{}.removed-ports", raw(config.router.id));
 }
 
+}  // namespace
+
+RouterConfig portless(const RouterConfig& config) {
+  RouterConfig bare{.router = {.id = config.router.id}, .listen = config.listen, .key_file = "none"};
+  bare.listen.address = bare.listen.address.masked(0);
+  return bare;
+}
+
 void copy_port(const RouterConfig& from, PortSettings port, RouterConfig& to) {
   if (!port.roams && port.neighbor_address.address.family != to.listen.address.family) return;
   port.neighbor_port = port.number;  // Two may have had the same far end. The numbering gives it back.
@@ -23,8 +31,6 @@ void copy_port(const RouterConfig& from, PortSettings port, RouterConfig& to) {
   if (from.interfaces.contains(port.number)) to.interfaces[port.number] = from.interfaces.at(port.number);
   to.router.ports.push_back(std::move(port));
 }
-
-}  // namespace
 
 void recall_removed_ports(const fs::path& folder, RouterConfig& config) {
   const fs::path file = file_of(folder, config);
@@ -37,8 +43,7 @@ void recall_removed_ports(const fs::path& folder, RouterConfig& config) {
 
 void keep_removed_ports(const fs::path& folder, const RouterConfig& before, const RouterConfig& after) {
   const auto is_removed = [&](const PortSettings& port) { return find_port(after, port.number) == nullptr; };
-  RouterConfig kept{.router = {.id = before.router.id}, .listen = before.listen, .key_file = "none"};
-  kept.listen.address = kept.listen.address.masked(0);  // So that every port can keep its address.
+  RouterConfig kept = portless(before);
   for (const PortSettings& port : before.router.ports) {
     if (is_removed(port)) copy_port(before, port, kept);
   }

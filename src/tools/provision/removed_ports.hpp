@@ -5,6 +5,11 @@
 
 namespace plantain {
 
+// The least configuration of this router, in which each of its ports can keep its address.
+RouterConfig portless(const RouterConfig& config);
+// With its interface. A port of the other IP version is left out.
+void copy_port(const RouterConfig& from, PortSettings port, RouterConfig& to);
+
 // Adds those whose numbers `config` lacks. Their `key_ids` name keys that are gone. Throws InputError.
 void recall_removed_ports(const std::filesystem::path& folder, RouterConfig& config);
 

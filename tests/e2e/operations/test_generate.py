@@ -47,6 +47,44 @@ def test_the_folder_passes_the_check_after_a_router_is_retired(network):
     assert generate(network, "ab bc")["d"] == "retired"
 
 
+@pytest.mark.parametrize("form", [[], ["--json"]])
+def test_a_dry_run_says_what_the_run_then_does_and_writes_nothing(plantain, tmp_path, form):
+    topology, inventory, folder = tmp_path / "net.json", tmp_path / "inventory.toml", tmp_path / "new/configs"
+
+    def everything():
+        return {file: (file.stat().st_mtime_ns, file.is_file() and file.read_bytes())
+                for file in [tmp_path, *tmp_path.rglob("*")]}
+
+    for links, wires, words, code in [
+            ("ab bc", "0", [], 0), ("ab bc", "0", [], 0), ("ab bc", "1", ["--link-keys"], 0),
+            ("ab bc", "1", ["--roll-keys", "drop"], 2), ("ab bc", "1", ["--roll-keys", "use"], 0),
+            ("ab ab", "10", [], 0), ("ab ab bc cd", "10", ["--for-service"], 0)]:
+        topology.write_text(json.dumps({"routers": [{"name": name} for name in sorted(set(links) - {" "})],
+                                        "links": [{"a": a, "b": b} for a, b in links.split()]}))
+        inventory.write_text("".join(f'[[link]]\nname = ["a", "b", {n}]\ninterfaces = ["a{w}", "b{w}"]\n'
+                                     for n, w in enumerate(wires)))
+        command = ["config", "generate", topology, "--inventory", inventory, "-o", folder, *words, *form]
+        before = everything()
+        dry = plantain(*command, "--dry-run", check=False)
+        assert everything() == before
+        real = plantain(*command, check=False)
+        assert (dry.returncode, real.returncode, dry.stdout) == (code, code, real.stdout)
+        assert re.sub("dry run: .*\n", "", dry.stderr) == real.stderr
+
+
+def test_an_inventory_gives_dotted_keys_to_each_of_4200_routers(plantain, tmp_path):
+    names = [f"r{n}" for n in range(4200)]
+    (tmp_path / "net.json").write_text(json.dumps({
+        "routers": [{"name": name} for name in names],
+        "links": [{"a": a, "b": b} for a, b in zip(names, names[1:])]}))
+    (tmp_path / "inventory.toml").write_text("".join(
+        f'[[router]]\nname = "{name}"\ntun = "pl0"\ncapture.circuits = ["eth1"]\n'
+        'kernel.advertise_table = 100\ntimers.dead_ms = 2000\ntimers.beat_ms = 20\n' for name in names))
+    result = plantain("config", "generate", "net.json", "--inventory", "inventory.toml", "--dry-run",
+                      cwd=tmp_path)
+    assert result.stdout.endswith("4200 created\n")
+
+
 def test_changes_whose_list_was_lost_are_listed_again(network, bin_dir):
     generate(network, "ab bc")
     topology = network.folder / "net.json"
