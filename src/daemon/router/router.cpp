@@ -100,7 +100,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& fo
       on_event_(wiring.on_event),
       on_turn_end_(wiring.on_turn_end),
       planner_(planner_for(config.router.mode)),
-      plane_(with_drains(config.router, state_.drains()), config.paths,
+      plane_(with_presumed_drains(with_drains(config.router, state_.drains())), config.paths,
              {state_.reservation_at_start(), wall_clock() + wiring.wall_clock_offset}, *this, now_) {
   poller_.watch_input(underlay_.descriptor(Channel::kControl, Origin::kNeighbor), kControlSocket);
   poller_.watch_errors(underlay_.descriptor(Channel::kBeat, Origin::kNeighbor), kBeatSocket);
@@ -161,8 +161,8 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
     for (const LinkVerdict& verdict : data_.take_verdicts()) plane_.hear_verdict(verdict, now_);
   }
   if (ready & kInbox) inbox_->run_waiting();
-  if (const std::set<Drain> drains = state_.advance(now_); !drains.empty()) {
-    change_settings(with_drains(settings(), drains));
+  if (const std::optional<std::set<Drain>> drains = state_.advance(now_)) {
+    change_settings(with_drains(settings(), *drains));
     forget_lifted_drains();
   }
   plane_.advance(now_);
@@ -313,9 +313,17 @@ void Router::change_settings(RouterSettings settings) {
   settings.prefixes_drained |= stop_.has_value();
   settings.prefixes = customers_.prefixes();
   interfaces_.fill_in(settings.ports);
-  plane_.reconfigure(std::move(settings), path_settings_, now_);
+  plane_.reconfigure(with_presumed_drains(std::move(settings)), path_settings_, now_);
   sockets_.set_ports(plane_.settings().ports);  // Only now, since a removed port says goodbye.
   guard_underlay();
+}
+
+// A drained router is still the last resort, so one that was not drained loses no packet by this.
+RouterSettings Router::with_presumed_drains(RouterSettings settings) {
+  unpresumed_ = state_.is_unread() ? std::optional(settings) : std::nullopt;
+  settings.drained |= state_.is_unknown(Drain::kRouter);
+  settings.prefixes_drained |= state_.is_unknown(Drain::kPrefixes);
+  return settings;
 }
 
 Duration Router::settling_time() const {
@@ -374,7 +382,7 @@ HealthSnapshot Router::health() {
       .taken = now_,
       .uptime = now_ - started_,
       .name = settings().name,
-      .drained = settings().drained,
+      .drained = plane_.settings().drained,
       .idle = plane_.is_idle() && !customers_.leaves_routes_out() && !customers_.kernel_status().is_behind,
       .leaves_routes_out = customers_.leaves_routes_out(),
       .duplicate_id = plane_.has_duplicate_id(now_),

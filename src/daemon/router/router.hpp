@@ -42,7 +42,8 @@ class Router final : private ControlShell {
   // For another thread, after reconfigure().
   void set_device_mtu(const RouterConfig& config) const { customers_.set_device_mtu(config); }
 
-  const RouterSettings& settings() const { return plane_.settings(); }
+  // Without the drains that only stand in for those on a disk that does not answer.
+  const RouterSettings& settings() const { return unpresumed_ ? *unpresumed_ : plane_.settings(); }
   void change_settings(RouterSettings settings);
   // For the neighbours to follow a change, and for what they sent before to arrive.
   Duration settling_time() const;
@@ -91,6 +92,7 @@ class Router final : private ControlShell {
   void handle_signals(const std::function<void()>& on_hangup);
   void follow_igp(std::shared_ptr<const IgpState> state);
   void forget_lifted_drains();
+  RouterSettings with_presumed_drains(RouterSettings settings);
   void update_carrier();
   void guard_underlay();
   void begin_stopping();
@@ -119,6 +121,7 @@ class Router final : private ControlShell {
   DataPlane data_;
   Prober prober_{data_};
   StateFolder& state_;
+  std::optional<RouterSettings> unpresumed_;
   Recorder recorder_;
   StandbyWatch standby_{data_};
   PolicyLog policy_log_;

@@ -153,13 +153,16 @@ StateFolder::StateFolder(const std::filesystem::path& folder, Duration patience)
   } else {
     disk_->complain("read", "the disk does not answer");
   }
-  adopt_what_was_read();
+  if (!adopt_what_was_read())
+    spdlog::warn(
+        "the router and its prefixes are drained until the disk says whether they were; `plantain "
+        "undrain` lifts that");
 }
 
 StateFolder::~StateFolder() { retry_drains(); }
 
-std::set<Drain> StateFolder::adopt_what_was_read() {
-  if (!unread_.valid() || unread_.wait_for(0s) != std::future_status::ready) return {};
+std::optional<std::set<Drain>> StateFolder::adopt_what_was_read() {
+  if (!unread_.valid() || unread_.wait_for(0s) != std::future_status::ready) return std::nullopt;
   std::set<Drain> drains = unread_.get();
   std::erase_if(drains, [this](Drain drain) { return !is_drained_.emplace(drain, true).second; });
   return drains;
@@ -186,8 +189,8 @@ void StateFolder::retry_drains() {
   if (disk_->needs_retry.exchange(false)) thread_.post([disk = disk_] { disk->retry_drains(); });
 }
 
-std::set<Drain> StateFolder::advance(Instant now) {
-  if (now < next_retry_) return {};
+std::optional<std::set<Drain>> StateFolder::advance(Instant now) {
+  if (now < next_retry_) return std::nullopt;
   next_retry_ = now + kRetryInterval;
   retry_drains();
   return adopt_what_was_read();

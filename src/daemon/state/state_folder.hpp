@@ -34,8 +34,11 @@ class StateFolder {
   std::set<Drain> drains() const;
   // If it fails, advance() tries again until it is stored.
   Outcome store_drain(Drain drain, bool drained);
-  // Returns the drains that a slow disk has only now told of. Cheap enough to call at every turn.
-  std::set<Drain> advance(Instant now);
+  // The disk has not told of the drains yet, and no operator has set this one since.
+  bool is_unknown(Drain drain) const { return is_unread() && !is_drained_.contains(drain); }
+  bool is_unread() const { return unread_.valid(); }
+  // Returns the drains once, if a slow disk has only now told of them. Cheap enough to call at every turn.
+  std::optional<std::set<Drain>> advance(Instant now);
 
   std::uint64_t failures() const;
 
@@ -43,7 +46,7 @@ class StateFolder {
   struct Disk;
 
   // Returns the drains that nobody has changed since the start.
-  std::set<Drain> adopt_what_was_read();
+  std::optional<std::set<Drain>> adopt_what_was_read();
   void retry_drains();
 
   std::shared_ptr<Disk> disk_;  // Shared, since a stuck thread may outlive this object.

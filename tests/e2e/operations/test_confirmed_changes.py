@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from known_issues import expect_owed, known_issue
 from routers import wait_for
 from slow_disk import slow_disk
 
@@ -67,13 +66,27 @@ def test_a_drained_router_starts_drained_though_its_disk_is_slow(drained):
         assert drained.ask("status")["drained"]
 
 
-@known_issue("to wait for ever, or to start drained, would take a router with a hung disk out of service")
 def test_a_drained_router_starts_drained_though_its_disk_hangs(drained):
     with slow_disk(drained, 600, drained.state, drained.state / "drained"):
         drained.wait_for_log("the disk does not answer")
-        at_start = drained.ask("status")["drained"]
-    wait_for(lambda: drained.ask("status")["drained"], "the drain to come back with the disk")
-    expect_owed(at_start, True, known=False)
+        assert drained.ask("status")["drained"]
+    drained.wait_for_log("still drained by an operator")
+    assert drained.ask("status")["drained"]
+
+
+def test_a_router_whose_disk_hangs_is_the_last_resort_until_the_disk_answers(network):
+    a, b, c, d = network.build("ab bc ad dc")
+    a.config["port"][1]["cost"] = 15
+    for router in a, c, d:
+        router.start()
+    b.state.mkdir()
+    with slow_disk(b, 600, b.state):
+        network.converge()
+        b.reload()
+        assert a.route_to(c) == ["a", "d"]
+        a.run("ping", "b")
+    wait_for(lambda: a.route_to(c) == ["a", "b"], "the router to carry transit")
+    assert not b.json("show", "config").get("prefixes_drained")
 
 
 def test_commands_that_waited_for_a_paused_router_apply_in_their_order(network):
