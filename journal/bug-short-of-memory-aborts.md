@@ -11,5 +11,5 @@
 - **A listing aborted it too,** as a sweep of limits showed: 150,000 prefixes with 12 MiB to spare. The request's own exception is caught; by reading, freeing half-built JSON then fails to allocate. The router now asks for the room first, and refuses: `test_a_listing_that_has_no_room_is_refused`.
 - **Route changes queued without a bound,** by an independent model-run review, if they came faster than they were laid out. Behind two million, only each prefix's last change is now kept: `RoutesThatFlapFasterThanTheyAreLaidOutLeaveABoundedBacklog`.
   Making the kernel's reader wait instead would leave a failed circuit unnoticed meanwhile.
-- **Left.** A limit that is too low for the topology or the prefixes still ends the router (`test_a_router_outlives_prefixes_that_it_has_no_room_for`), and a cgroup's limit is not seen.
+- **Left.** A limit that is too low for the topology still ends the router, and a cgroup's limit is not seen. Prefixes were [mended later](no-room.md).
 - **Tried for the prefixes.** With `experiments/edge-cures/skip-prefixes.patch` a router stores no advertisement of prefixes while it has under 8 MiB to spare. It then outlived 500,000 at each of five limits. But at two of them it sent a packet for a missing prefix to a default route's owner, and it would go on so. Ending is the lesser harm.

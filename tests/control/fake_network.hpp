@@ -45,6 +45,7 @@ class FakeNetwork {
     bool carries_pulses() const override { return network.carries_pulses; }
     Duration time_of_day(Instant at) const override { return at.time_since_epoch() + clock_lead; }
     Duration workers_lateness() const override { return lateness; }
+    bool has_room_for_prefixes(std::size_t /*bytes*/) override { return has_room; }
 
     void run_links();
     void post(PortNumber port, Channel channel, ByteView datagram, std::optional<Endpoint> destination = {});
@@ -79,6 +80,7 @@ class FakeNetwork {
     bool hears_verdicts =
         true;  // If not, its links stay unproven, as when one of its workers gets no answer.
     Duration lateness{};
+    bool has_room = true;
   };
 
   // Router n has id n + 1, and ports from 1 in the order of `links`. Every cost is 10.

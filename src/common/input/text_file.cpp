@@ -9,6 +9,7 @@
 #include <random>
 
 #include "common/base/file_descriptor.hpp"
+#include "common/base/spare_memory.hpp"
 #include "common/input/input_error.hpp"
 
 namespace plantain {
@@ -25,10 +26,17 @@ std::string read_up_to(const fs::path& file, std::size_t max_bytes) {
   if (!descriptor) throw InputError(file, "cannot open: " + last_error());
   std::string text;
   std::array<char, 16384> block{};
+  const auto make_room = [&](std::size_t size) {
+    size = std::min(size, max_bytes + block.size());
+    require_memory(size, "read " + printable(file.native()));
+    text.reserve(size);
+  };
+  if (struct stat status{}; ::fstat(descriptor.get(), &status) == 0) make_room(status.st_size);
   while (true) {
     const ssize_t count = ::read(descriptor.get(), block.data(), block.size());
     if (count < 0) throw InputError(file, "cannot read: " + last_error());
     if (count == 0) return text;
+    if (text.size() + count > text.capacity()) make_room(2 * text.capacity());
     text.append(block.data(), count);
     if (text.size() > max_bytes) {
       throw InputError(file, fmt::format("larger than the limit of {:g} MiB", 1.0 * max_bytes / kMebibyte));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "common/base/spare_memory.hpp"
 #include "common/input/input_error.hpp"
 #include "common/input/text_file.hpp"
 #include "common/input/toml_library.hpp"
@@ -12,6 +13,8 @@
 
 namespace plantain {
 namespace {
+
+constexpr std::size_t kBytesPerHandle = 176;
 
 struct Document {
   std::filesystem::path file;
@@ -71,11 +74,17 @@ double TomlValue::number(double min, double max) const {
 
 std::vector<TomlValue> TomlValue::array() const {
   if (!is_array()) fail("must be a list");
+  require_memory(place_->node->as_array()->size() * kBytesPerHandle,
+                 "read " + printable(place_->document->file.native()));
   std::vector<TomlValue> items;
-  for (const toml::node& item : *place_->node->as_array()) {
-    items.push_back(TomlValue({place_->document, &item, place_->key}));
-  }
+  for_each_item([&](const TomlValue& item) { items.push_back(item); });
   return items;
+}
+
+void TomlValue::for_each_item(const std::function<void(const TomlValue&)>& visit) const {
+  if (!is_array()) fail("must be a list");
+  for (const toml::node& item : *place_->node->as_array())
+    visit(TomlValue({place_->document, &item, place_->key}));
 }
 
 std::optional<TomlValue> TomlValue::first_item() const {
@@ -142,7 +151,7 @@ std::vector<TomlValue> TomlTable::array_or_empty(std::string_view key) const {
 }
 
 TomlValue parse_toml(std::string_view text, const std::filesystem::path& file) {
-  refuse_endless_tables(text, file);
+  refuse_excessive_toml(text, file);
   try {
     const auto document = std::make_shared<const Document>(Document{file, toml::parse(text)});
     return TomlValue({document, &document->root, ""});

@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <initializer_list>
 #include <memory>
 #include <optional>
@@ -43,6 +44,8 @@ class TomlValue {
   // Takes an integer too.
   double number(double min, double max) const;
   std::vector<TomlValue> array() const;
+  // For a list that may be very long.
+  void for_each_item(const std::function<void(const TomlValue&)>& visit) const;
   std::optional<TomlValue> first_item() const;
   // Of a table. A reader uses table() instead, which notices misspelt keys.
   std::optional<TomlValue> member(std::string_view key) const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "common/base/spare_memory.hpp"
 #include "common/input/input_error.hpp"
 
 namespace plantain {
@@ -12,6 +13,12 @@ namespace {
 
 constexpr std::size_t kMaxTables = 500;
 constexpr std::size_t kMostDotsInASetting = 2;
+
+// For the node that may follow, with its place in a list or a table.
+std::size_t memory_after(char letter) {
+  if (letter == '=' || letter == '.') return 240;
+  return letter == ',' || letter == '{' || letter == '[' ? 136 : 0;
+}
 
 // The length of the string that `text` starts with. If it is malformed, the parser stops there anyway.
 std::size_t string_length(std::string_view text) {
@@ -70,14 +77,21 @@ class TableCount {
 
 }  // namespace
 
-void refuse_endless_tables(std::string_view text, const std::filesystem::path& file) {
+void refuse_excessive_toml(std::string_view text, const std::filesystem::path& file) {
   TableCount count;
+  std::size_t nodes = 0;
+  std::size_t longest = 0;
   for (std::size_t at = 0; at < text.size();) {
-    at += count.take(text.substr(at));
+    const std::size_t length = count.take(text.substr(at));
+    nodes += memory_after(text[at]);
+    longest = std::max(longest, length);
+    at += length;
     if (count.total() <= kMaxTables) continue;
     throw InputError(file, 1 + std::count(text.begin(), text.begin() + at, '\n'),
                      fmt::format("more than {} different tables and dots in keys", kMaxTables));
   }
+  // The parser builds each string in a buffer that doubles.
+  require_memory(nodes + text.size() + 3 * longest, "read " + printable(file.native()));
 }
 
 }  // namespace plantain

@@ -267,6 +267,7 @@ void ControlPlane::advance(Instant now) {
   parts.link_state.review_spared(has_changed_reach, is_nearly_cut_off, now);
   parts.doubts_cut_off = parts.doubts.table() && (parts.doubts_cut_off || has_changed_reach);
   parts.routes.hope(parts.doubts.table() != nullptr);
+  parts.prefixes.note_lacked(parts.link_state.overflow().lacked());
   parts.prefixes.advance(
       parts.routes.table(),
       parts.start.look(parts.link_state.ports(), *parts.routes.table(), settings().timers, now), now);

@@ -412,7 +412,7 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   session.flooder.on_beat(session.flooder.is_trusted(now) && misses_acknowledgement(now));
   report_.counters.retransmissions += session.flooder.expire(timers.beat, timers.quiet_beat(), now);
   if (standing_.loss_grade() > 0) session.flooder.distrust(now);
-  if (session.synced) {
+  if (session.synced || context_.overflow.is_on()) {
     session.flooder.compare_digests(context_.database, session.neighbor.database_digest, now);
   }
 }

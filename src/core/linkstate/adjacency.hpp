@@ -14,6 +14,7 @@
 #include "core/linkstate/key_check.hpp"
 #include "core/linkstate/link_findings.hpp"
 #include "core/linkstate/link_standing.hpp"
+#include "core/linkstate/overflow.hpp"
 #include "core/linkstate/port_report.hpp"
 #include "core/linkstate/proof_trust.hpp"
 #include "core/linkstate/pulse_watch.hpp"
@@ -29,6 +30,7 @@ struct PortContext {
   Database database;
   Neighborhood neighborhood{database};
   ProofTrust trust;
+  Overflow overflow{database, shell};
 
   std::vector<Advert> received_adverts;  // Waiting for LinkState, which empties both.
   std::vector<SummaryEntry> own_in_summaries;
@@ -91,6 +93,9 @@ class Adjacency {
   bool is_up_ahead_of_prefixes() const { return status() >= LinkStatus::kUp && !session_->synced; }
   // The neighbour is heard, and yet the two databases stay different.
   bool is_out_of_step() const;
+  bool may_hold_more() const {
+    return session_ && !context_.database.stored_since(session_->neighbor.database_digest);
+  }
   // Up, between two routers that it has joined before.
   bool is_back_up() const;
   // The neighbour has had a session with this router, but not with this process.

@@ -112,7 +112,7 @@ void LinkState::take_received(Adjacency& from) {
       note_no_news(key, version, from);
     } else if (key.origin == settings().id) {
       originator_.challenge(key, version.sequence);
-    } else {
+    } else if (context_.overflow.admits(advert, from.settings().number, next_beat_)) {
       store(advert, &from);
     }
   }
@@ -148,6 +148,7 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
   if (follows_restart(advert) && effect.kind <= Effect::Kind::kBurial) effect.kind = Effect::Kind::kOther;
   if (effect.kind == Effect::Kind::kBurial) std::ranges::copy(effect.ends, std::back_inserter(buried_ends_));
   context_.shell.will_store(advert);
+  context_.overflow.will_store(advert);
   context_.database.store(context_.shell.copy_to_keep(advert));
   context_.neighborhood.forget(key);
   tombstones_.note_stored(key);
@@ -326,6 +327,7 @@ LinkState::News LinkState::advance(Instant now) {
     context_.has_joined |= port->status() >= LinkStatus::kUp && !port->is_up_ahead_of_prefixes();
   }
   context_.database.advance(now);
+  if (on_beat && context_.overflow.is_on()) review_overflow(now);
   std::size_t unsettled = 0;
   for (const auto& [number, port] : ports_) {
     unsettled += port->is_up_ahead_of_prefixes() || port->is_coming_up() || has_just_stopped(*port, now);
@@ -348,6 +350,15 @@ LinkState::News LinkState::advance(Instant now) {
     for (const auto& [number, port] : ports_) port->send_beat(on_quiet_beat, now);
   }
   return {std::exchange(stored_, {}), std::exchange(context_.ports_changed, false)};
+}
+
+void LinkState::review_overflow(Instant now) {
+  std::vector<PortNumber> numbers;
+  for (const auto& [number, port] : ports_) numbers.push_back(number);
+  const auto is_settled = [this](PortNumber number) {
+    return find_port(number) == nullptr || !find_port(number)->may_hold_more();
+  };
+  context_.ports_changed |= context_.overflow.review(numbers, is_settled, now);
 }
 
 void LinkState::look_for_pulses(Instant now) {
@@ -403,7 +414,7 @@ void LinkState::describe_links(Instant now) {
   std::vector<AdvertLink> restarting;
   std::vector<DownLink> down;
   for (const auto& [number, port] : ports_) {
-    if (std::optional<AdvertLink> link = port->advertised()) {
+    if (std::optional<AdvertLink> link = port->advertised(); link && !context_.overflow.is_cut(number)) {
       // Rule S8. The prefixes still fill it, so transit keeps to other ways.
       if (port->is_up_ahead_of_prefixes() && context_.can_route_without_prefixes)
         link->condition = std::max(link->condition, LinkCondition::kDrained);

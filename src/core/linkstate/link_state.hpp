@@ -63,6 +63,7 @@ class LinkState {
   Instant next_wake() const;
 
   const RouterSettings& settings() const { return context_.settings; }
+  const Overflow& overflow() const { return context_.overflow; }
   const Database& database() const { return context_.database; }
   const Ports& ports() const { return ports_; }
   // No default route crosses this router, and either of its two links leads anywhere (rule F6).
@@ -96,6 +97,7 @@ class LinkState {
   bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }
   bool has_just_stopped(const Adjacency& port, Instant now) const;
   void describe_links(Instant now);
+  void review_overflow(Instant now);
   void note_release(const Advert& first_part);
   void apply_port_settings(Instant now);
   Adjacency* find_port(PortNumber number) const;

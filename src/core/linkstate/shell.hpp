@@ -35,6 +35,8 @@ class LinkStateShell {
   virtual LinkFigures link_figures(PortNumber port) const = 0;
   // The copy to store. Simulated routers share theirs.
   virtual Advert copy_to_keep(const Advert& advert) { return advert; }
+  // Whether the process could take so many more bytes (rule F15).
+  virtual bool has_room_for_prefixes(std::size_t /*bytes*/) { return true; }
   // How late the workers answer for want of CPU (rule L9).
   virtual Duration workers_lateness() const { return {}; }
   // Whether send() takes Channel::kData (rule F14).

@@ -5,12 +5,16 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "common/base/spare_memory.hpp"
 #include "common/input/toml_json.hpp"
 
 namespace plantain {
 namespace {
 
 using nlohmann::json;
+
+// In the answer, its copy and its text.
+constexpr std::size_t kBytesToListOne = 200;
 
 // There may be a million, too many to parse again.
 json all_but_prefixes(RouterConfig config, Secrets secrets) {
@@ -19,6 +23,7 @@ json all_but_prefixes(RouterConfig config, Secrets secrets) {
 }
 
 json texts_of(const std::vector<IpPrefix>& prefixes) {
+  require_memory(prefixes.size() * kBytesToListOne, "list so many prefixes");
   json texts = json::array();
   for (const IpPrefix& prefix : prefixes) texts.push_back(to_string(prefix));
   return texts;
@@ -71,7 +76,7 @@ json config_changes(const RouterConfig& before, const RouterConfig& after) {
   json changes = json::array();
   for (const auto& [setting, value] : from.items()) {
     if (value != to[setting] || setting.ends_with(": secret"))
-      changes.push_back({{"setting", setting}, {"from", value}, {"to", to[setting]}});
+      changes.push_back({{"setting", setting}, {"from", std::move(value)}, {"to", std::move(to[setting])}});
   }
   return changes;
 }

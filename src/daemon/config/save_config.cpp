@@ -2,11 +2,13 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
+#include "common/base/spare_memory.hpp"
 #include "common/input/label_list.hpp"
 #include "common/input/text_file.hpp"
 #include "common/input/toml.hpp"
 #include "daemon/config/capture_config.hpp"
 #include "daemon/config/class_config.hpp"
+#include "daemon/config/config_pieces.hpp"
 #include "daemon/config/kernel_config.hpp"
 #include "daemon/config/key_file_text.hpp"
 #include "daemon/config/router_config.hpp"
@@ -18,10 +20,12 @@ namespace {
 
 class TomlWriter {
  public:
-  void section(std::string_view heading) { text_ += fmt::format("\n{}\n", heading); }
+  explicit TomlWriter(TextSink sink) : sink_(std::move(sink)) {}
+
+  void section(std::string_view heading) { sink_(fmt::format("\n{}\n", heading)); }
   template <typename Value>
   void value(std::string_view key, const Value& value) {
-    text_ += fmt::format("{} = {}\n", key, value);
+    sink_(fmt::format("{} = {}\n", key, value));
   }
   void text(std::string_view key, std::string_view text) {
     if (!text.empty()) value(key, toml_string(text));
@@ -31,17 +35,17 @@ class TomlWriter {
   }
   template <typename Item>
   void list(std::string_view key, const std::vector<Item>& items) {
-    std::string lines;
-    for (const Item& item : items) lines += fmt::format("  \"{}\",\n", to_string(item));
-    if (!items.empty()) value(key, fmt::format("[\n{}]", lines));
+    if (items.empty()) return;
+    sink_(fmt::format("{} = [\n", key));
+    for (const Item& item : items) sink_(fmt::format("  \"{}\",\n", to_string(item)));
+    sink_("]\n");
   }
   void names(std::string_view key, const std::vector<std::string>& items) {
     if (!items.empty()) value(key, labels_as_toml(items));
   }
-  const std::string& result() const { return text_; }
 
  private:
-  std::string text_;
+  TextSink sink_;
 };
 
 void write_keys(TomlWriter& out, const std::vector<SharedKey>& keys, Secrets secrets) {
@@ -142,8 +146,8 @@ void write_lab(TomlWriter& out, const LabConfig& lab) {
 
 }  // namespace
 
-std::string config_text(const RouterConfig& config, Secrets secrets) {
-  TomlWriter out;
+void write_config(const RouterConfig& config, Secrets secrets, const TextSink& sink) {
+  TomlWriter out(sink);
   write_top(out, config);
   if (config.key_file.empty() || secrets == Secrets::kLeftOut) write_keys(out, config.router.keys, secrets);
   write_ports(out, config);
@@ -167,7 +171,17 @@ std::string config_text(const RouterConfig& config, Secrets secrets) {
   if (config.router.timers != Timers{}) write_timers(out, config.router.timers);
   if (config.paths != PathSettings{}) write_paths(out, config.paths);
   if (config.lab != LabConfig{}) write_lab(out, config.lab);
-  return out.result();
+}
+
+std::string config_text(const RouterConfig& config, Secrets secrets) {
+  std::string text;
+  write_config(config, secrets, [&](std::string_view piece) {
+    // Twice as much for the text, and as much again for its caller's copy.
+    if (text.size() + piece.size() > text.capacity())
+      require_memory(4 * text.capacity(), "write out the configuration");
+    text += piece;
+  });
+  return text;
 }
 
 void save_config(const RouterConfig& config, const std::filesystem::path& file, Outlasts outlasts) {
@@ -175,9 +189,10 @@ void save_config(const RouterConfig& config, const std::filesystem::path& file, 
 }
 
 std::string key_file_text(const std::vector<SharedKey>& keys) {
-  TomlWriter out;
+  std::string text;
+  TomlWriter out([&](std::string_view piece) { text += piece; });
   write_keys(out, keys, Secrets::kWritten);
-  return "# The first key signs. All are accepted.\n" + out.result();
+  return "# The first key signs. All are accepted.\n" + text;
 }
 
 void save_keys(const std::vector<SharedKey>& keys, const std::filesystem::path& file) {

@@ -81,7 +81,8 @@ std::string read_interface(const TomlValue& value) {
 
 std::vector<IpPrefix> read_prefixes(const TomlTable& table, std::string_view key) {
   std::vector<IpPrefix> prefixes;
-  for (const TomlValue& value : table.array_or_empty(key)) {
+  if (!table.has(key)) return prefixes;
+  table.required(key).for_each_item([&](const TomlValue& value) {
     const auto prefix = IpPrefix::parse(read_text(value));
     if (!prefix) {
       value.fail(fmt::format(R"({} is not a prefix with its host bits zero, as "192.0.2.0/24")",
@@ -91,7 +92,7 @@ std::vector<IpPrefix> read_prefixes(const TomlTable& table, std::string_view key
       value.fail(fmt::format("there can be at most {}", kMaxPrefixesPerRouter));
     }
     prefixes.push_back(*prefix);
-  }
+  });
   return prefixes;
 }
 

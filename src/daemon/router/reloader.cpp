@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/base/spare_memory.hpp"
 #include "common/base/thread_priority.hpp"
 #include "common/input/input_error.hpp"
 #include "daemon/admin/refusal.hpp"
@@ -19,7 +20,8 @@ namespace {
 using nlohmann::json;
 using Kind = RouterNews::Kind;
 
-constexpr std::size_t kManyPrefixes = 1000;
+// Beside the configuration: its layout, parts and table.
+constexpr std::size_t kBytesToAdvertiseOne = 128;
 constexpr Duration kRetryInterval = 200ms;
 constexpr const char* kTrialIsOn =
     "an earlier reload is on trial; `confirm` it first, or reload with --confirm again";
@@ -41,7 +43,10 @@ Reloader::Reloader(Router& router, std::filesystem::path file, RouterConfig load
       has_fallback_(std::move(has_fallback)),
       worker_([this] {
         set_up_thread("reloader");
-        while (std::optional<Job> job = wait_for_job()) job->task();
+        while (std::optional<Job> job = wait_for_job()) {
+          job->task();
+          if (has_done_large_job()) return_free_memory();
+        }
         retry_store();
       }) {
   if (undone) {
@@ -126,6 +131,9 @@ RouterConfig Reloader::read_files() {
   RouterConfig edited = load_config(file_);
   const std::lock_guard lock(config_mutex_);
   require_reloadable(loaded_, edited);
+  const std::size_t count = edited.router.prefixes.sorted().size();
+  if (edited.router.prefixes != loaded_.router.prefixes)
+    require_memory(count * kBytesToAdvertiseOne, fmt::format("advertise {} prefixes", count));
   return edited;
 }
 
@@ -134,9 +142,7 @@ json Reloader::load(std::optional<Duration> patience) {
   try {
     RouterConfig edited = read_files();
     if (const auto warning = exposed_keys(file_, edited)) spdlog::warn("{}", *warning);
-    const bool is_large = edited.router.prefixes.sorted().size() > kManyPrefixes;
     apply(std::move(edited), patience);
-    if (is_large) return_free_memory();
   } catch (const std::future_error&) {
     throw RequestRefused(kRouterIsStopping);
   } catch (const std::exception& error) {

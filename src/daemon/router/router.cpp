@@ -6,6 +6,8 @@
 
 #include <csignal>
 
+#include "common/base/pages.hpp"
+#include "common/base/spare_memory.hpp"
 #include "common/base/thread_priority.hpp"
 #include "core/linkstate/pulse_watch.hpp"
 #include "daemon/igp/igp_agent.hpp"
@@ -113,6 +115,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& fo
   customers_.watch(
       inbox_, plane_, [this] { change_settings(settings()); }, [this] { update_carrier(); },
       [this] { publish(plane_.table()); });
+  keep_memory_in_reserve();
   guard_underlay();
   forget_lifted_drains();
   update_carrier();
@@ -425,6 +428,18 @@ void Router::send(PortNumber port, Channel channel, ByteView datagram) {
 }
 
 void Router::fill_random(MutableByteView bytes) { randombytes_buf(bytes.data(), bytes.size()); }
+
+bool Router::has_room_for_prefixes(std::size_t bytes) {
+  keep_memory_in_reserve();
+  if (has_memory_to_spare(bytes)) return true;
+  if (now_ >= next_word_of_no_room_) {
+    spdlog::error(
+        "no memory for more of the network's prefixes; packets that might be for those that are "
+        "missing are dropped, and neighbours that hear of them only from here are cut off");
+    next_word_of_no_room_ = now_ + 1min;
+  }
+  return false;
+}
 
 void Router::reserve_sequence(Sequence limit) { state_.store_reservation(limit); }
 

@@ -81,6 +81,7 @@ class Router final : private ControlShell {
   LinkFigures link_figures(PortNumber port) const override { return data_.link_figures(port); }
   bool carries_pulses() const override { return can_steer(); }
   Duration time_of_day(Instant at) const override;
+  bool has_room_for_prefixes(std::size_t bytes) override;
   Duration workers_lateness() const override { return workers_lateness_; }
 
   void take_turn(const std::function<void()>& on_hangup);
@@ -127,6 +128,7 @@ class Router final : private ControlShell {
   PolicyLog policy_log_;
   Watchdog watchdog_;
   Instant trial_end_ = kNever;
+  Instant next_word_of_no_room_{};
   Convergence convergence_;
   Histogram beat_lateness_;
   Duration workers_lateness_{};

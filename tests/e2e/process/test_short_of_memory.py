@@ -12,7 +12,6 @@ import pytest
 
 from circuits import paused
 from customers import Customer, ip_packet
-from known_issues import expect_owed, known_issue
 from routers import wait_for
 
 FIFTY_THREADS = """
@@ -98,16 +97,64 @@ def test_a_listing_that_has_no_room_is_refused(network):
         assert "too little memory" in a.send_line(b'{"command": "routes"}')["error"]
 
 
-@known_issue("a router cannot do without a part of the database")
-def test_a_router_outlives_prefixes_that_it_has_no_room_for(network):
-    a, b = network.build("ab")
+def resident_mebibytes(router):
+    return int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{router.process.pid}/status").read_text())[1]) >> 10
+
+
+@pytest.mark.parametrize("spare_mebibytes", [0, 16])
+def test_a_router_outlives_prefixes_that_it_has_no_room_for(network, spare_mebibytes):
+    a, b, c = network.build("ab ac bc")
+    c.config["prefixes"].append("0.0.0.0/0")
     network.start()
-    limit_memory(a, 0)
+    sender, receiver = Customer(a), Customer(c)
+    wait_until_it_carries(sender, receiver)
+    usual = limit_memory(a, spare_mebibytes << 20)
     b.config["prefixes"] = many_prefixes(500_000)
     b.reload()
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        a.process.wait(60)
-    has_ended = a.process.poll() is not None
-    a.kill()
-    assert not has_ended or "bad_alloc" in a.log()
-    expect_owed(has_ended, False, known=True)
+    a.wait_for_log("no memory for more of the network's prefixes")
+    wait_for(lambda: c.ask("status")["database_digest"] == b.ask("status")["database_digest"], "c's table")
+    for prefix in b.config["prefixes"][::5000]:
+        sender.send(prefix.replace("0/24", "1"), b"for b")
+    wait_for(lambda: sender.send("99.0.0.1", b"for c") or b"for c" in receiver.received, "a packet for c")
+    assert b"for b" not in receiver.received
+    resource.prlimit(a.process.pid, resource.RLIMIT_DATA, usual)
+    network.converge()
+
+
+@pytest.mark.parametrize("words", [["--dry-run"], [], ["--confirm", 600]], ids=["dry run", "reload", "trial"])
+def test_files_that_have_no_room_are_refused_before_memory_runs_out(network, words):
+    a = network.add("a")
+    network.start()
+    small = a.config["prefixes"]
+    a.config["prefixes"] = many_prefixes(500_000)
+    a.write()
+    for mebibytes in 0, 16, 32, 64:
+        limit_memory(a, mebibytes << 20)
+        refusal = a.run("reload", *words, check=False)
+        assert refusal.returncode == 1 and "too little memory" in refusal.stderr
+    limit_memory(a, 0)
+    a.config["prefixes"] = small + ["10.9.0.0/16"]
+    a.reload()
+
+
+def test_a_trial_can_be_confirmed_with_no_memory_to_spare(network):
+    a = network.add("a")
+    network.start()
+    a.config["prefixes"] = many_prefixes(500_000)
+    a.write()
+    a.run("reload", "--confirm", 600)
+    network.converge()
+    limit_memory(a, 0)
+    a.run("confirm")
+    assert not (a.state / "fallback.toml").exists()
+
+
+@pytest.mark.parametrize("words", [["--dry-run"], []], ids=["dry run", "reload"])
+def test_a_refused_reload_gives_its_memory_back(network, words):
+    a = network.add("a")
+    network.start()
+    before = resident_mebibytes(a)
+    a.config["prefixes"] = many_prefixes(500_000) + ["10.1.0.0/166"]
+    a.write()
+    assert "10.1.0.0/166" in a.run("reload", *words, check=False).stderr
+    wait_for(lambda: resident_mebibytes(a) < before + 10, "the memory to be returned")

@@ -34,6 +34,13 @@ void PrefixKeeper::read(AdvertKey key, Instant now) {
   to_review_.insert(key.origin);
 }
 
+// The parts that end a lack may still wait for their slice.
+void PrefixKeeper::note_lacked(std::vector<RouterId> owners) {
+  if (owners == lacked_ || (!waiting_.empty() && std::ranges::includes(lacked_, owners))) return;
+  lacked_ = std::move(owners);
+  next_review_ = {};
+}
+
 void PrefixKeeper::advance(const std::shared_ptr<const RouteTable>& routes, PrefixOwners::Start start,
                            Instant now) {
   if (now >= next_slice()) {
@@ -101,8 +108,12 @@ void PrefixKeeper::review_owners(PrefixOwners::Start start, Instant now) {
       has_stopped ? void(edited().stopped.insert(owner)) : void(edited().stopped.erase(owner));
   }
   std::vector<PrefixOwners::Newcomer> newcomers = list_newcomers(start.is_waiting);
-  if (newcomers != before.newcomers || (!newcomers.empty() && newcomers_.turns() != before.turns)) {
-    edited().turns = newcomers.empty() ? std::vector<std::uint16_t>{} : newcomers_.turns();
+  // While prefixes are missing for good, no owner comes first for having been reached first.
+  static const std::vector<std::uint16_t> no_turns;
+  const std::vector<std::uint16_t>& turns =
+      newcomers.empty() || !lacked_.empty() ? no_turns : newcomers_.turns();
+  if (newcomers != before.newcomers || turns != before.turns) {
+    edited().turns = turns;
     edited().newcomers = std::move(newcomers);
   }
   if (start != before.start) edited().start = start;
@@ -146,6 +157,10 @@ std::vector<PrefixOwners::Newcomer> PrefixKeeper::list_newcomers(bool is_startin
   for (const auto& [turn, owner] : newcomers_.incomplete()) {
     if (counts(owner) && !generations_.aggregates_of(owner)) listed.push_back({owner});
     if (listed.size() == enough) break;
+  }
+  for (const RouterId owner : lacked_) {
+    if (counts(owner) && std::ranges::count(listed, owner, &PrefixOwners::Newcomer::owner) == 0)
+      listed.push_back({owner, generations_.aggregates_of(owner)});
   }
   return listed;
 }

@@ -21,6 +21,8 @@ class PrefixKeeper {
 
   // The database stored this part.
   void read(AdvertKey key, Instant now);
+  // The database has refused parts of these routers (rule F15).
+  void note_lacked(std::vector<RouterId> owners);
   // Call it before `routes` are used with table().
   void advance(const std::shared_ptr<const RouteTable>& routes, PrefixOwners::Start start, Instant now);
   Instant next_wake() const { return std::min({next_slice(), absentees_.next_wake(), next_review_}); }
@@ -51,6 +53,7 @@ class PrefixKeeper {
   Absentees absentees_{self_, database_};
   absl::btree_set<RouterId> aggregators_;  // The few routers that have ever stated aggregates.
   absl::btree_set<RouterId> to_review_;
+  std::vector<RouterId> lacked_;
   std::vector<RouterId> vouchers_;  // Expected routers whose links have just been read.
   Instant next_slice_{};
   Instant next_review_ = kNever;
