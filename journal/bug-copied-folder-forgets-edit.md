@@ -8,4 +8,4 @@
 - **A fault in the first fix,** found by an independent model-run reading: a note did not say whose it was. Another file with the same socket, or a copy of the folder, was led to this trial's fallback, and ran that. The note now names its file. `test_a_trial_does_not_undo_another_file` shows it.
 - **Tests**, in `test_trials_and_restarts.py`: `test_an_edit_during_a_trial_stays_undone_in_a_state_folder_that_is_moved_by_copying`, `test_a_backup_from_an_undo_overrides_no_confirmed_files_after_a_reboot`, `test_a_file_that_loses_its_state_folder_during_a_trial_is_undone_with_it` and `test_a_service_notes_its_trials_in_its_cache_folder_and_can_lose_that`.
 - **Cost.** A trial's start and its end each sync two more small files.
-- **Left.** If both notes are lost too, as on a rebuilt host, a copy undoes just the files that it names, confirmed since or not. The files and the folder are then the same, byte for byte, after a move and after a restore. `test_a_backup_from_a_trial_overrides_no_confirmed_files_on_a_rebuilt_host` is expected to fail.
+- **Left.** If both notes were lost too, as on a rebuilt host, a copy undid the files that it named, confirmed since or not. [Now only originals undo](only-originals-undo.md).

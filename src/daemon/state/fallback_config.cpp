@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 #include <thread>
@@ -12,6 +13,7 @@
 #include "common/base/file_descriptor.hpp"
 #include "common/input/input_error.hpp"
 #include "common/input/toml.hpp"
+#include "daemon/config/config_pieces.hpp"
 #include "daemon/config/places.hpp"
 #include "daemon/state/trial_notes.hpp"
 
@@ -25,6 +27,7 @@ constexpr const char* kTriedFile = "tried";
 constexpr const char* kUndoneFile = "undone";
 constexpr const char* kDeadlineFile = "deadline";
 constexpr std::string_view kNamedSocket = " names its socket\n";
+constexpr std::string_view kOriginalsLead = "originals=";
 constexpr std::string_view kChecksumLead = "# checksum ";
 
 // In nanoseconds since 1970. A copy of a file can keep only the first.
@@ -44,6 +47,21 @@ FileTimes times_of(const fs::path& file) {
           count(knows_birth ? status.stx_btime : status.stx_ctime)};
 }
 
+// Its inode and time of birth. A file keeps them when it is renamed, and no copy has both. Empty if it is
+// absent.
+std::string identity_of(const fs::path& file) {
+  struct stat status {};
+  if (::stat(file.c_str(), &status) != 0) return "";
+  return fmt::format("({}@{})", status.st_ino, times_of(file).made);
+}
+
+// Those that a trial writes as it begins.
+std::vector<fs::path> witnesses(const fs::path& state_dir, const TrialNotes& notes) {
+  std::vector<fs::path> files = notes.files();
+  files.insert(files.end(), {state_dir / kFallbackFile, state_dir / kTriedFile, state_dir / kUndoneFile});
+  return files;
+}
+
 std::string text_with_keys(RouterConfig config) {
   config.key_file.clear();
   return config_text(config, Secrets::kWritten);
@@ -61,11 +79,26 @@ RouterConfig with_places_of(const RouterConfig& model, RouterConfig config) {
   return config;
 }
 
-std::string hash_of(std::string_view text) {
+// Of what `write` gives its sink.
+std::string hash_of_pieces(const std::function<void(const TextSink&)>& write) {
   std::array<std::uint8_t, crypto_generichash_BYTES> hash{};
-  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const std::uint8_t*>(text.data()),
-                     text.size(), nullptr, 0);
+  crypto_generichash_state state;
+  crypto_generichash_init(&state, nullptr, 0, hash.size());
+  write([&](std::string_view piece) {
+    crypto_generichash_update(&state, reinterpret_cast<const std::uint8_t*>(piece.data()), piece.size());
+  });
+  crypto_generichash_final(&state, hash.data(), hash.size());
   return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+std::string hash_of(std::string_view text) {
+  return hash_of_pieces([&](const TextSink& sink) { sink(text); });
+}
+
+// Of its text_with_keys(), in so little memory that a trial can always end.
+std::string hash_of(RouterConfig config) {
+  config.key_file.clear();
+  return hash_of_pieces([&](const TextSink& sink) { write_config(config, Secrets::kWritten, sink); });
 }
 
 bool states_mtu(const fs::path& file) try {
@@ -79,18 +112,17 @@ bool states_mtu(const fs::path& file) try {
 // never written out.
 std::string fingerprint(const fs::path& file, RouterConfig config) {
   if (config.igp && !states_mtu(file)) config.router.largest_packet = kCustomerMtu;
+  if (!config.igp || config.router.largest_packet != kCustomerMtu) return hash_of(std::move(config));
   std::string text = text_with_keys(config);
-  if (config.igp && config.router.largest_packet == kCustomerMtu) {
-    const std::string line = fmt::format("\nmtu_bytes = {}", kCustomerMtu);
-    text.erase(text.find(line, text.find("\n[access]\n")), line.size());
-  }
+  const std::string line = fmt::format("\nmtu_bytes = {}", kCustomerMtu);
+  text.erase(text.find(line, text.find("\n[access]\n")), line.size());
   return hash_of(text);
 }
 
 // The same wherever its files lie.
 std::string hash_without_places(RouterConfig config) {
   if (config.igp) config.igp->frr_sockets.clear();
-  return hash_of(text_with_keys(with_places_of({}, std::move(config))));
+  return hash_of(with_places_of({}, std::move(config)));
 }
 
 // It comes first, since a configuration that has lost its end may still load.
@@ -123,8 +155,35 @@ std::string text_if_any(const fs::path& file) {
   return fs::exists(file) ? read_text_file(file, kMebibyte) : "";
 }
 
+// What the file kDeadlineFile says.
+struct TrialRecord {
+  std::int64_t end = 0;
+  std::int64_t trial = 0;  // When its fallback was made.
+  std::int64_t mark_made = 0;
+  std::string originals;  // The identities of its witnesses. 0.10.0 noted none.
+
+  static std::optional<TrialRecord> read(const fs::path& state_dir) {
+    std::istringstream words(text_if_any(state_dir / kDeadlineFile));
+    TrialRecord record;
+    if (!(words >> record.end >> record.trial >> record.mark_made)) return std::nullopt;
+    if (!(words >> record.originals) || !record.originals.starts_with(kOriginalsLead))
+      record.originals.clear();
+    return record;
+  }
+
+  bool has_original_among(const std::vector<fs::path>& files) const {
+    return std::ranges::any_of(files, [this](const fs::path& file) {
+      const std::string identity = identity_of(file);
+      return !identity.empty() && originals.find(identity) != std::string::npos;
+    });
+  }
+};
+
 // Of files that have the fingerprint `print`, unless they do not load. An edit during the trial is as
-// unconfirmed as the trial. A copy that the notes do not know is believed only about the files that it names.
+// unconfirmed as the trial.
+//
+// A trial's end removes or replaces each of its witnesses. So it has not ended if one of the originals is
+// still there, and copies alone prove nothing.
 bool is_unconfirmed(const fs::path& file, const RouterConfig& places, const std::string& fallback_text,
                     const std::optional<std::string>& print) {
   const FileTimes edited = last_edit(file, places.key_file);
@@ -133,21 +192,25 @@ bool is_unconfirmed(const fs::path& file, const RouterConfig& places, const std:
   const bool is_undone = fs::exists(state_dir / kUndoneFile);
   const fs::path mark = state_dir / (is_undone ? kUndoneFile : kTriedFile);
   const bool is_marked = print && text_if_any(mark).starts_with(*print);
-  // 0.9.0 writes no checksum, and leaves an earlier trial's deadline lying.
-  std::istringstream record(fallback_text.starts_with(kChecksumLead) ? text_if_any(state_dir / kDeadlineFile)
-                                                                     : "");
-  std::int64_t end = 0;
-  std::int64_t fallback_made = 0;
-  std::int64_t mark_made = 0;
-  if (!(record >> end >> fallback_made >> mark_made))
+  // 0.9.0 wrote no checksum, and left an earlier trial's deadline lying.
+  if (!fallback_text.starts_with(kChecksumLead))
     return is_undone ? is_marked : edited.written <= fallback.written || edited.written >= fallback.made;
+  const std::optional<TrialRecord> record = TrialRecord::read(state_dir);
+  if (!record) return false;
   const TrialNotes notes(file, places);
-  const bool is_copy = fallback_made != fallback.made && mark_made != times_of(mark).made;
   const bool was_tried = is_marked || (print && text_if_any(state_dir / kTriedFile).starts_with(*print));
   // The files may have been restored with it. If they load, `places` is all that they say.
-  if (notes.is_settled(fallback_made)) return was_tried && !notes.is_confirmed(hash_without_places(places));
-  if (print && (is_undone || (is_copy && fallback_made != notes.open_trial()))) return was_tried;
-  if (is_undone) end = std::min(end, times_of(mark).written);
+  if (notes.is_settled(record->trial)) return was_tried && !notes.is_confirmed(hash_without_places(places));
+  const bool is_copy = record->trial != fallback.made && record->mark_made != times_of(mark).made;
+  if (record->originals.empty()) {
+    if (print && is_copy && record->trial != notes.open_trial()) return was_tried;
+  } else if (!record->has_original_among(witnesses(state_dir, notes))) {
+    spdlog::warn("{} is a copy from a trial that may have been confirmed since, so the files count",
+                 printable(state_dir.native()));
+    return false;
+  }
+  if (print && is_undone) return was_tried;
+  const std::int64_t end = is_undone ? std::min(record->end, times_of(mark).written) : record->end;
   // An older file may have been put in place since, unless the files were copied with the folder.
   return was_tried || (is_copy ? edited.written : edited.changed) < end;
 }
@@ -176,7 +239,7 @@ std::optional<FallbackStart> read_fallback(const fs::path& file, const RouterCon
   const RouterConfig fallback = parse_fallback(text, in_files.state_dir / kFallbackFile);
   const RouterConfig to_compare = with_places_of(fallback, in_files);
   const std::string print = fingerprint(file, to_compare);
-  if (is_unconfirmed(file, in_files, text, print) && text_with_keys(to_compare) != text_with_keys(fallback))
+  if (is_unconfirmed(file, in_files, text, print) && hash_of(to_compare) != hash_of(fallback))
     return FallbackStart{with_places_of(in_files, fallback), print};
   discard_fallback(file, in_files);
   return std::nullopt;
@@ -211,12 +274,15 @@ std::string store_fallback(const fs::path& file, const RouterConfig& known_good,
         !holds(folder / kFallbackFile, text))
       write_text_file(folder / kFallbackFile, text, Readers::kOwnerOnly, Outlasts::kPowerCut);
     const std::int64_t trial = times_of(folder / kFallbackFile).made;
-    TrialNotes(file, known_good).open(trial, folder);
+    TrialNotes notes(file, known_good);
+    notes.open(trial, folder);
     const auto deadline = std::chrono::system_clock::now().time_since_epoch() + patience;
     write_text_file(folder / kTriedFile, print + '\n', Readers::kOwnerOnly, Outlasts::kPowerCut);
+    std::string originals(kOriginalsLead);
+    for (const fs::path& witness : witnesses(folder, notes)) originals += identity_of(witness);
     write_text_file(folder / kDeadlineFile,
-                    fmt::format("{} {} {}{}", deadline / 1ns, trial, times_of(folder / kTriedFile).made,
-                                has_default_socket(file, known_good) ? "\n" : kNamedSocket),
+                    fmt::format("{} {} {} {}{}", deadline / 1ns, trial, times_of(folder / kTriedFile).made,
+                                originals, has_default_socket(file, known_good) ? "\n" : kNamedSocket),
                     Readers::kOwnerOnly, Outlasts::kPowerCut);
     if (fs::remove(folder / kUndoneFile)) sync_folder(folder);
   } catch (const std::exception&) {
@@ -261,6 +327,8 @@ void discard_fallback(const fs::path& file, const RouterConfig& confirmed) {
   if (!(std::ifstream(state_dir / kDeadlineFile) >> end >> trial)) trial = notes.open_trial();
   if (trial != 0 || !notes.is_empty()) notes.settle(trial, hash_without_places(confirmed));
   if (!has_fallback(state_dir)) return;
+  std::error_code absent;
+  fs::resize_file(state_dir / kDeadlineFile, 0, absent);  // A backup may hold hard links to the originals.
   for (const char* name : {kFallbackFile, kTriedFile, kUndoneFile, kDeadlineFile})
     fs::remove(state_dir / name);
   sync_folder(state_dir);

@@ -72,7 +72,7 @@ void TrialNotes::write() const {
     } catch (const std::system_error& error) {
       std::error_code unusable;
       fs::remove(note, unusable);  // It is out of date, and a full disk still allows this.
-      spdlog::warn("a restart may take a backup of the state folder for a moved one: {}", error.what());
+      spdlog::warn("a copy of the state folder may not undo a trial: {}", error.what());
     }
   }
 }

@@ -6,7 +6,6 @@ import time
 
 import pytest
 
-from known_issues import expect_owed, known_issue
 from routers import SECRET, wait_for
 from slow_disk import slow_disk
 from test_safe_changes import try_for, use_key
@@ -252,17 +251,54 @@ def test_a_file_that_loses_its_socket_during_a_trial_is_undone_with_it(network):
     assert a.json("show", "config")["name"] == "a"
 
 
-@known_issue("it then looks the same as a folder that has been moved to a new host")
-def test_a_backup_from_a_trial_overrides_no_confirmed_files_on_a_rebuilt_host(a):
-    try_for(600, a)
-    backup = shutil.copytree(a.state, a.network.folder / "backup")
-    a.run("confirm")
-    reboot(a)
-    a.file.with_name(f"{a.file.name}.trial").unlink()
+@pytest.mark.parametrize("taken", ["on trial", "undone", "with the notes", "by hard links"])
+def test_a_backup_from_a_trial_overrides_no_confirmed_files_on_a_rebuilt_host(a, taken):
+    undo(a) if taken == "undone" else try_for(600, a)
+    notes = [a.file.with_name(f"{a.file.name}.trial"), a.socket.with_name(f"{a.socket.name}.settled")]
+    saved = {note: note.read_bytes() for note in notes if taken == "with the notes"}
+    backup = shutil.copytree(a.state, a.network.folder / "backup",
+                             copy_function=os.link if taken == "by hard links" else shutil.copy2)
+    a.run("reload" if taken == "undone" else "confirm")
+    a.kill()
+    for note in notes:
+        note.unlink()
+    for note, text in saved.items():
+        note.write_bytes(text)
     shutil.rmtree(a.state)
     backup.rename(a.state)
+    for _ in range(2):
+        a.start()
+        assert a.port(1)["cost"] == 20
+        a.kill()
+
+
+@pytest.mark.parametrize("end_trial", [undo, lambda router: try_for(600, router)], ids=["undone", "on"])
+def test_an_undo_outlasts_the_loss_of_both_notes(a, end_trial):
+    end_trial(a)
+    reboot(a)
+    a.file.with_name(f"{a.file.name}.trial").unlink()
     a.start()
-    expect_owed(a.port(1)["cost"], 20, known=10)
+    assert a.port(1)["cost"] == 10
+
+
+@pytest.mark.parametrize("moved", [False, True])
+@pytest.mark.parametrize("end_trial", [undo, lambda router: try_for(600, router)], ids=["undone", "on"])
+def test_a_trial_of_0_10_0_is_undone_here_and_ours_there(network, released, end_trial, moved):
+    a, _ = network.build("ab")
+    for first, second in (released("0.10.0"), None), (None, released("0.10.0")):
+        a.config["port"][0]["cost"] = 10
+        a.bin_dir = first
+        a.start()
+        a.config["port"][0]["cost"] = 20
+        end_trial(a)
+        reboot(a)
+        if moved:
+            move_by_copying(a.state)
+        a.bin_dir = second
+        a.start()
+        assert a.port(1)["cost"] == 10
+        wait_for((a.state / "undone").exists, "the trial to be marked as undone")
+        a.kill()
 
 
 def test_an_edit_before_the_deadline_stays_undone_with_the_trial(a):

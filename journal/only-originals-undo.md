@@ -1,0 +1,21 @@
+# Only originals undo a trial
+
+**The problem.** On a rebuilt host, a state folder from a backup undid files that had been confirmed since. With no note beside it, a copy was [half believed](bug-copied-folder-forgets-edit.md): it might be a folder that had been moved.
+
+The two cases are the same byte for byte, so no guess can be right in both. What can be known is whether a file is the very one that the trial wrote. A trial's end removes or replaces all of those, so one that survives proves that it has not ended.
+`deadline` now lists the inode and time of birth of the fallback, its mark and both notes. With none of them left, the files count, and the log says so.
+
+| Option | Verdict |
+| --- | --- |
+| Believe only the note beside the configuration | A lost cache folder, or a container that is made anew, would then start from files that cut it off. A backup of the note has the same fault as before. |
+| Believe only the original folder | Moving the folder would end an undo, [which was a bug](bug-moved-folder-forgets-undo.md). |
+| Mark the files themselves | The service cannot write them. |
+| Believe any original, and no copy | Chosen. |
+
+Times of birth alone are too coarse: a copy can be born in the same tick. A hard link is no copy, so a trial's end also empties `deadline` in place.
+
+**Cost.** A host that is moved wholly by copying, while an undo stands, starts from its files.
+
+**Left.** A disk image from a trial is a power cut in that trial, for all that a router can tell. A folder that 0.10.0 wrote lists no originals, and is read by its old rule, so that an upgrade ends no undo.
+
+**Tests.** `test_a_backup_from_a_trial_overrides_no_confirmed_files_on_a_rebuilt_host`, `test_an_undo_outlasts_the_loss_of_both_notes`, and an upgrade from 0.10.0 in each state.
