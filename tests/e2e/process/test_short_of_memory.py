@@ -112,7 +112,10 @@ def test_a_router_outlives_prefixes_that_it_has_no_room_for(network, spare_mebib
     b.config["prefixes"] = many_prefixes(500_000)
     b.reload()
     a.wait_for_log("no memory for more of the network's prefixes")
-    wait_for(lambda: c.ask("status")["database_digest"] == b.ask("status")["database_digest"], "c's table")
+    flow = {"source": sender.address, "destination": b.config["prefixes"][-1].replace("0/24", "1"),
+            "protocol": 17, "source_port": 1, "destination_port": 1}
+    wait_for(lambda: all(each.ask("flow", **flow)["destination"]["name"] == "b" for each in (c, a)),
+             "news of b's last prefix")
     for prefix in b.config["prefixes"][::5000]:
         sender.send(prefix.replace("0/24", "1"), b"for b")
     wait_for(lambda: sender.send("99.0.0.1", b"for c") or b"for c" in receiver.received, "a packet for c")
