@@ -44,14 +44,14 @@ class TableCount {
   std::size_t take(std::string_view rest) {
     const char letter = rest.front();
     if (letter == '#') return std::min(rest.find('\n'), rest.size());
-    if (name_ == nullptr && letter != ' ' && letter != '\t') name_ = rest.data();
+    if (name_ == nullptr && letter != ' ' && letter != '\t') name_ = rest.begin();
     if (letter == '"' || letter == '\'') return string_length(rest);
     if (letter == '.') ++dots_;
-    if (letter == '=' && dots_ > 0) count({name_, rest.data()}, dots_);
+    if (letter == '=' && dots_ > 0) count({name_, rest.begin()}, dots_);
     if (open_brackets_ == 0 && (letter == '=' || letter == '\n')) in_value_ = letter == '=';
     if (letter == '[' || letter == '{') ++open_brackets_;
     if ((letter == ']' || letter == '}') && --open_brackets_ == 0 && !in_value_)
-      count({name_, rest.data()}, dots_ + 1);
+      count({name_, rest.begin()}, dots_ + 1);
     if (letter == '=' || letter == ',' || letter == '{' || letter == '\n') {
       name_ = nullptr;
       dots_ = 0;
