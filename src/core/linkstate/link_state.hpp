@@ -93,11 +93,11 @@ class LinkState {
   void read_proofs(const Advert& part, Instant now);
   void check_on_accused(const Advert& advert, const Adjacency& from);
   Instant quiet_beat_after(Instant now) const;
+  void review_overflow(Instant now);
   void schedule_beat(bool on_beat, Instant now);
   bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }
   bool has_just_stopped(const Adjacency& port, Instant now) const;
   void describe_links(Instant now);
-  void review_overflow(Instant now);
   void note_release(const Advert& first_part);
   void apply_port_settings(Instant now);
   Adjacency* find_port(PortNumber number) const;
