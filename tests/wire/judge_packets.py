@@ -58,6 +58,12 @@ class Journey:
     def path(self):
         return read_trail(self.hops[-1].trail) if self.hops else ()
 
+    @cached_property
+    def links(self):
+        """The path, with a bundle's member wherever the packet was seen."""
+        seen = {hop.end[0]: hop.end for hop in self.hops}
+        return tuple(seen.get(end[0], end) for end in self.path)
+
     @property
     def arrived(self):
         return any(first.router == self.sent.destination and first.time < self.sent.time + TOO_LATE_S
@@ -222,7 +228,7 @@ class PacketJudge(Judge):
         verdict = self.verdicts[check]  # listed even if news leaves it nothing to check
         if earlier and bisect_left(self._news, earlier.sent.time - RECOVERY_S) \
                 == bisect_left(self._news, later.sent.time + IN_FLIGHT_S):
-            verdict.expect(earlier.path == later.path, earlier, later)
+            verdict.expect((earlier.path, earlier.links) == (later.path, later.links), earlier, later)
 
     def _steady_flows(self, stable):
         last_of_flow = {}
@@ -270,7 +276,7 @@ class PacketJudge(Judge):
                     self.timeline.sees(hop.receiver, hop.time, hop.time + TOO_LATE_S)
                     for hop in journey.hops):
                 # One that was downgraded may have waited for another path, so it too may only fall behind.
-                key = journey.sent.flow, journey.path, journey.hops[-1].mark if journey.hops else 0
+                key = journey.sent.flow, journey.links, journey.hops[-1].mark if journey.hops else 0
                 for earlier in filter(None, map(last_on_path.get, {key, (*key[:2], 0)})):
                     in_order = earlier.deliveries[0].time <= journey.deliveries[0].time \
                         or self.network.is_in_lab and was_taken_back_unsent(self.timeline, earlier, journey)
