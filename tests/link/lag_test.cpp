@@ -1,4 +1,5 @@
 // One link over a LAG, and over what only looks like one (rule L14).
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/two_ends.hpp"
@@ -79,6 +80,23 @@ TEST(Lag, FlowsLeaveAMemberThatFailsUnseen) {
   const auto has_polls = [](const Fibre& member) { return member.report_bytes > 0; };
   std::ranges::find_if_not(lag.ends[0].fibre.members, has_polls)->loss = 1;
   EXPECT_EQ(lag.carry(40, 3s), 1);
+}
+
+// All strands share one pace, which the fullest member sets.
+TEST(Lag, OneThatIsNineTenthsFullBothWaysStillLoses) {
+  double worst = 1;
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Lag lag(seed);
+    lag.flows = 2000;
+    lag.bundle(4, 6ms);
+    lag.offer(68, 5s, 1200, 0, [&] {
+      if (lag.random.chance(68 / 96.0)) lag.send(1200, 0, 1);
+    });
+    lag.run_for(1s);
+    worst = std::min(worst, lag.delivered_share());
+  }
+  EXPECT_GT(worst, 0.8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(worst, 0.999), "worst");
 }
 
 TEST(Lag, ALinkWithRoomSendsFromOnePort) {
