@@ -94,7 +94,7 @@ def over_a_lag(network, old_bin=None):
     near.wire(first, "near", "192.0.2.0/31", "192.0.2.1/31")
     far.wire(second, "far", "192.0.2.2/31", "192.0.2.3/31")
     for member in range(4):
-        first.wire(second, f"member{member}", f"198.51.100.{2 * member}/31", f"198.51.100.{2 * member + 1}/31")
+        first.wire(second, f"member{member}", *(f"198.51.100.{2 * member + side}/31" for side in (0, 1)))
         first.sh(f"tc qdisc add dev member{member} root tbf rate 4mbit burst 10k latency 50ms")
     for side, host in enumerate((second, first)):
         host.sh("sysctl -qw net.ipv4.fib_multipath_hash_policy=1; ip route add default "
