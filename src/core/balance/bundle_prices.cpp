@@ -36,10 +36,14 @@ void take_dearest_members(EdgePath& route, const Graph& graph, const EdgePrices&
   }
 }
 
-bool differs_only_by_members(EdgeSpan route, EdgeSpan path, const Graph& graph) {
-  return std::ranges::equal(route, path, [&](EdgeIndex named, EdgeIndex edge) {
-    return std::ranges::count(bundle_of(graph, named), edge) > 0;
-  });
+std::size_t members_shared(EdgeSpan route, EdgeSpan path, const Graph& graph) {
+  std::size_t most = 0;
+  const auto is_member = [&](EdgeIndex named, EdgeIndex edge) {
+    const Bundle bundle = bundle_of(graph, named);
+    most = std::max(most, bundle.size());
+    return std::ranges::count(bundle, edge) > 0;
+  };
+  return !std::ranges::equal(route, path) && std::ranges::equal(route, path, is_member) ? most : 0;
 }
 
 double price_on_other_members(EdgeSpan route, EdgeSpan path, const Graph& graph, const EdgePrices& prices) {

@@ -12,7 +12,8 @@ LoadReport with_bundles_as_one(LoadReport report, RouterId origin, const Graph& 
 // Wherever a path could name one.
 void take_dearest_members(EdgePath& route, const Graph& graph, const EdgePrices& prices);
 
-bool differs_only_by_members(EdgeSpan route, EdgeSpan path, const Graph& graph);
+// If `path` differs from the route only by members of its bundles, how many the widest of those has. Else 0.
+std::size_t members_shared(EdgeSpan route, EdgeSpan path, const Graph& graph);
 
 // The part of the route's price that `path` does not avoid by taking other members of its bundles.
 double price_on_other_members(EdgeSpan route, EdgeSpan path, const Graph& graph, const EdgePrices& prices);

@@ -13,6 +13,9 @@ namespace {
 
 constexpr double kPairShare = static_cast<double>(kPairBuckets) / kFlowBuckets;
 
+// In a wider bundle one overfilled member drives flows to the next, and so on without end.
+constexpr std::size_t kMostMembersApart = 4;
+
 // A path, or a pair of them.
 struct Choice {
   double usual_share = 0;
@@ -106,8 +109,12 @@ Shares transit_shares(std::span<const Offer> offers) {
   Shares usual(offers.size());
   usual[0] = 1;
   absl::InlinedVector<Offer, kMostOffers> ways(offers.begin(), offers.end());
-  for (Offer& way : ways)
-    way.length = way.is_within_default_route ? std::numeric_limits<double>::infinity() : way.length;
+  // Flows that leave a bundle's route for one member relieve each other member by little, and fill that one
+  // fast. So the wider the bundle, the more its members' prices must differ.
+  for (Offer& way : ways) {
+    if (way.members_shared > 2) way.length += 2 * std::log(static_cast<double>(way.members_shared - 1));
+    if (way.members_shared > kMostMembersApart) way.length = std::numeric_limits<double>::infinity();
+  }
   return split_among_paths(ways, usual);
 }
 

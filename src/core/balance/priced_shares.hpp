@@ -22,9 +22,8 @@ struct Offer {
   bool in_planned_pair = false;
   std::uint16_t disjoint_from = 0;                 // A bit for each offer.
   std::array<double, kMostOffers> common_price{};  // By offer: of the links that both take.
-  // It takes single members of the default route's bundles. That route already shares them, and a price's
-  // step would overfill one.
-  bool is_within_default_route = false;
+  // If it only takes single members of the default route's bundles, how many the widest of those has.
+  std::size_t members_shared = 0;
 };
 
 using Shares = absl::InlinedVector<double, kMostOffers>;

@@ -234,8 +234,8 @@ SteeredSet::Division SteeredSet::divide(Indexes carriers, const SteeringContext&
     if (crosses_shrunken_link(*context.views[kLatest], path.edges))
       offer.length = std::min(offer.length, kLengthByShrunkenLink);
     const Candidate& first = held_[carriers[0]];
-    offer.is_within_default_route = first.was_default && &path != &first &&
-                                    differs_only_by_members(first.edges, path.edges, *context.views[kLatest]);
+    if (first.was_default)
+      offer.members_shared = members_shared(first.edges, path.edges, *context.views[kLatest]);
     for (const EdgeIndex edge : path.edges) {
       const double price = (*context.prices)[edge];
       for (std::size_t other = 0; other < carriers.size() && price > 0; ++other)

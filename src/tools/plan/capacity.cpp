@@ -15,6 +15,23 @@ CapacityModel::CapacityModel(const Topology& topology, const Graph& graph, const
       pairs_(sample_pairs(graph, traffic, plain_.by_default, capacities_, samples)),
       progress_(std::move(progress)) {
   set_apart(flows, pairs_);
+  // A flow takes one member of a bundle. Its hash is not known, so large flows take them in turn.
+  const BundleShares bundles(graph, capacities_);
+  std::size_t turn = 0;
+  for (SampledPair& flow : pairs_) {
+    if (!flow.is_one_flow) continue;
+    const auto routes = bundles.split(flow.route, flow.unstamped);
+    if (routes.size() == 1) continue;
+    const auto add_load = [&](double sign) {
+      bundles.for_each_edge(flow.route, flow.unstamped, [&](EdgeIndex edge, double part) {
+        plain_.by_default[edge] += sign * part * flow.share;
+      });
+    };
+    add_load(-1);
+    flow.route = routes[turn++ % routes.size()].first;
+    flow.unstamped.reset();
+    add_load(1);
+  }
 }
 
 Equilibrium CapacityModel::equilibrium(const Graph& graph) const {

@@ -254,7 +254,7 @@ class Market {
 
     Way way{.path = {trail.begin(), trail.end()},
             .partner = found->partner.empty() ? choices.ways[0].partner : found->partner,
-            .unstamped = trail.size()};
+            .unstamped = pairs_[pair].is_one_flow ? UnstampedHops() : trail.size()};
     way.path.insert(way.path.end(), found->best.begin(), found->best.end());
     way.length = static_cast<double>(clean_cost(view, found->best) - clean_cost(view, found->default_route)) /
                  search.cost_per_price();

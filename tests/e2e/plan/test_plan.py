@@ -212,8 +212,9 @@ def over_parallel_links(folder, links, flows, load=1):
 
 @pytest.mark.parametrize("flows, carried", [(1, 1), (3, 1.5), (10_000, 1.9)])
 def test_no_flow_is_divided_between_two_ways(plantain, tmp_path, flows, carried):
-    scenario = over_parallel_links(tmp_path, 2, flows)
-    assert plan(plantain, scenario)["capacity"]["rollout"] == pytest.approx(carried, rel=0.02)
+    one, two = (plan(plantain, over_parallel_links(tmp_path, links, flows))["capacity"]["carried"]["rollout"]
+                for links in (1, 2))
+    assert two / one == pytest.approx(carried, rel=0.02)
 
 
 @pytest.mark.parametrize("flows", [4, 16, 500, 10_000])

@@ -118,7 +118,7 @@ def test_a_class_applies_in_transit_to_what_a_legacy_router_took_in(network):
     b.config["class"] = [NO_SATELLITE]
     network.start()
     traffic = MarkedTraffic(a, c)
-    assert [traffic.ports(a, c, dscp, at=b) for dscp in (0, VOICE)] == [{2}, {3}]
+    assert [traffic.ports(a, c, dscp, at=b) for dscp in (0, VOICE)] == [{2, 3}, {3}]
     assert ports_of(flow(b, c, "--from", "a")) == [3]
 
 
