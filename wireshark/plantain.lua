@@ -307,7 +307,7 @@ local report_fields = {
   [16] = { "inquiry.stamp", "inquiry.repeated" },
   [17] = { "inquiry.stamp", "testimony.deaf" },
 }
--- Routers of 0.7.0 leave these out.
+-- Captures of 0.7.0 lack these.
 local trailing_report_fields = { [2] = "poll.last_sent", [6] = "overloaded.behind" }
 
 local function dissect_report(body, tree)

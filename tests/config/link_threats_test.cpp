@@ -16,8 +16,6 @@ TEST(LinkThreats, ATunnelIsJudgedThoughNoFileHasItsPort) {
   EXPECT_TRUE(goes_down({}, 2));
   EXPECT_TRUE(goes_down({.mtu = 9000}));
   EXPECT_TRUE(goes_down({.protocol = IgpProtocol::kIsis}));
-  EXPECT_TRUE(goes_down({.encrypt = true}));
-  tunnel.can_encrypt = true;
   EXPECT_FALSE(goes_down({.encrypt = true}));
 }
 

@@ -337,24 +337,6 @@ TEST_P(Encryption, ItsKeysDoNotOutliveTheSharedKey) {
   EXPECT_TRUE(went_down_for(near, LinkCause::kNoKeys));
 }
 
-TEST_P(Encryption, AReleaseThatCannotEncryptGetsNoAnswer) {
-  net[near].settings.ports[0].encrypt = true;
-  net.start(near);
-  std::size_t answers = 0;
-  lose = [&](const Flight& flight) {
-    answers += decode_hello(flight.bytes).value().stage != HelloStage::kOffer;
-    return true;
-  };
-  for (const std::uint64_t capabilities : {kCapabilities & ~kCanEncrypt, kCapabilities}) {
-    const Hello offer{
-        HelloStage::kOffer, {net[far].settings.id, PortNumber{1}, 5, capabilities}, PortNumber{1}, 0, 1500};
-    net[near].plane->receive(encode_hello(offer, net[far].settings.keys[0]), FakeNetwork::address_of(far),
-                             net.now());
-    EXPECT_EQ(answers, capabilities == kCapabilities ? 1U : 0U);
-    EXPECT_EQ(port(near).cause, LinkCause::kCannotEncrypt);
-  }
-}
-
 TEST_P(Encryption, APlainLinkSendsNoNote) {
   lose = [](const Flight& flight) {
     EXPECT_FALSE(is_note(flight) || is_encrypted(header_of(flight)));

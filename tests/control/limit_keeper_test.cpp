@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "control/fake_network.hpp"
-#include "core/wire/features.hpp"
 
 namespace plantain {
 namespace {
@@ -26,21 +25,6 @@ TEST(PacketLimits, TheSmallerOfTheEndsHoldsWhateverLiesBetweenAndFollowsAReload)
   network.run(1s);
   EXPECT_EQ(limit(network, 0, 2), 1500);
   EXPECT_EQ(limit(network, 2, 0), 1500);
-}
-
-TEST(PacketLimits, StayDownUntilEveryRouterCarriesJumbos) {
-  FakeNetwork network(3, {{0, 1}, {1, 2}});
-  network[0].settings.largest_packet = network[1].settings.largest_packet = 9000;
-  network.start_all();
-  network.run(2s);
-  LimitKeeper keeper(RouterId{1});
-  network[0].plane->for_each_advert([&](const Advert& advert) {
-    if (advert.key().part == 0) keeper.read(advert);
-  });
-  keeper.advance(0);
-  EXPECT_EQ(keeper.table()->to(RouterId{2}), 1500);
-  keeper.advance(kFeatures);
-  EXPECT_EQ(keeper.table()->to(RouterId{2}), 9000);
 }
 
 }  // namespace

@@ -102,7 +102,6 @@ TEST(Pulses, DoNotKeepALinkUpThatBlocksFlooding) {
   }
 }
 
-// As beside a neighbour of 0.9.0, which sends none unasked.
 TEST(Pulses, KeepALinkUpThatGetsNoBeatsButAnswers) {
   IdleLink link(40ms);
   link.run(4s);

@@ -196,10 +196,10 @@ TEST_F(BesideACover, AnOwnerWhoseDataPassesLateIsAwaitedForAsLongAsItSyncs) {
   expect_no_leak(5s);
 }
 
-// The same routers, by their advertisements alone, so that the owner can be of an older release.
-class BesideAnOlderOwner : public testing::Test {
+// The same routers, by their advertisements alone.
+class AnOwnersAdvertisements : public testing::Test {
  protected:
-  BesideAnOlderOwner() {
+  AnOwnersAdvertisements() {
     hear({RouterId{1}, 0}, {});
     hear({kCover, 0}, {.links = {{PortNumber{1}, {kOwner, PortNumber{1}}, 1}}}, true);
     hear({kCover, kLinkParts}, {.prefixes = only("10.0.0.0/8").sorted()});
@@ -216,12 +216,12 @@ class BesideAnOlderOwner : public testing::Test {
     Generation{checksum_ += checksum_of(numbered_prefix(number))}.put_in(content);
     hear({kOwner, static_cast<std::uint16_t>(kLinkParts + number)}, content);
   }
-  void hear_first_part(std::uint8_t item, std::uint16_t value, std::uint32_t features = 0) {
+  void hear_first_part(std::uint8_t item, std::uint16_t value) {
     AdvertContent content;
     Bytes bytes;
     append(bytes, value);
     content.set_item(item, bytes);
-    set_features(content, features);
+    set_features(content, kFeatures);
     hear({kOwner, 0}, content, true);
   }
   RouterId egress_after(Duration span, bool reaches_owner = true) {
@@ -242,38 +242,20 @@ class BesideAnOlderOwner : public testing::Test {
   PrefixKeeper keeper{RouterId{1}, database_};
 };
 
-TEST_F(BesideAnOlderOwner, APartIsAwaitedUntilNoneHasComeForASecond) {
+TEST_F(AnOwnersAdvertisements, APartThatIsSureToExistIsAwaitedUntilItComes) {
   hear_first_part(AdvertItem::kLastPrefixPart, kLinkParts + 9);
-  for (std::uint16_t number = 0; number < 5; ++number) {
-    hear_address(number);
-    EXPECT_EQ(egress_after(900ms), RouterId::kNone);
-  }
-  EXPECT_EQ(egress_after(200ms), kCover);
-  EXPECT_TRUE(keeper.is_idle());
-}
-
-TEST_F(BesideAnOlderOwner, APartThatIsSureToExistIsAwaitedUntilItComes) {
-  hear_first_part(AdvertItem::kLastPrefixPart, kLinkParts + 9, kFeatures);
   hear_address(0);
   EXPECT_EQ(egress_after(5s), RouterId::kNone);
   hear_address(9);
   EXPECT_EQ(egress_after(10ms), kOwner);
 }
 
-TEST_F(BesideAnOlderOwner, OneThatSaysForGoodThatItIsRestartingIsGivenUp) {
+TEST_F(AnOwnersAdvertisements, OneThatSaysForGoodThatItIsRestartingIsGivenUp) {
   hear_first_part(AdvertItem::kRestarting, raw(kOwner));
   hear_address(9);
   EXPECT_EQ(egress_after(5s, false), RouterId::kNone);
-  EXPECT_EQ(egress_after(5100ms, false), kCover);
+  EXPECT_EQ(egress_after(115100ms, false), kCover);
   EXPECT_TRUE(keeper.is_idle());
-}
-
-TEST_F(BesideAnOlderOwner, OneThatSaysSoIsStillAwaitedForOverTwoSeconds) {
-  hear_first_part(AdvertItem::kRestarting, raw(kOwner));
-  hear_address(9);
-  const RouterId egress = egress_after(2s, false);
-  EXPECT_THAT(egress, testing::AnyOf(RouterId::kNone, kCover));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(egress, kCover), "egress");
 }
 
 // Each neighbour's withdrawal alone cuts nobody off.

@@ -5,7 +5,6 @@
 #include "core/forward/edge_policy.hpp"
 #include "core/forward/icmp.hpp"
 #include "core/link/arq/bundler.hpp"
-#include "core/wire/capabilities.hpp"
 #include "forward/wired_routers.hpp"
 
 namespace plantain {
@@ -30,11 +29,10 @@ TEST(PackedPlace, OfASmallRecordIsAsTheLastReleaseWritesIt) {
 }
 
 struct Jumbos : testing::Test {
-  void connect(int a, int b, std::size_t capacity, std::uint64_t capabilities = kCapabilities) {
+  void connect(int a, int b, std::size_t capacity) {
     for (const auto& [self, neighbor] : {std::pair(a, b), std::pair(b, a)}) {
       LinkSession session = session_between(self, neighbor, generation);
       session.datagram_capacity = capacity;
-      session.capabilities = capabilities;
       network.routers[self].connect(session);
     }
     ++generation;
@@ -133,15 +131,6 @@ TEST_F(Jumbos, AnEgressThatHasJustLoweredItsLimitAnswersOrCuts) {
   install(kLargestJumbo, 2000);
   expect_limit(2000);
   EXPECT_EQ(network.drops(3, PacketDrop::kTooBig), 2);
-}
-
-TEST_F(Jumbos, ARouterBeforeOneOfTheLastReleaseAnswersOrCuts) {
-  connect(1, 2, 1472);
-  connect(2, 3, 1472, kCapabilities & ~kReadsJumbos);
-  network.use_path({1, 2, 3});
-  install();
-  expect_limit(kCustomerMtu);
-  EXPECT_EQ(network.drops(2, PacketDrop::kTooBig), 2);
 }
 
 }  // namespace

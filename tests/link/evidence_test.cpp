@@ -158,9 +158,9 @@ TEST(Duplicates, OfRepairsHideNoLossHoweverLateTheyCome) {
   EXPECT_GT(pair.ends[0].gauge(LinkGauge::kLossPerMillion), 70'000);
 }
 
-TEST(Duplicates, AreStillToldFromLossBesideThePreviousRelease) {
+TEST(Duplicates, AreToldFromLossAmidReordering) {
   for (const double loss : {0.0, 0.05}) {
-    TwoEnds pair(1, {1, 1}, kCapabilities & ~kStatesFacts);
+    TwoEnds pair;
     pair.ends[0].fibre = {.loss = loss, .reorder = 0.1, .duplicate = 0.2, .reordered_by = 10ms};
     pair.offer(10, 4s);
     EXPECT_EQ(grade(pair) > 0, loss > 0);

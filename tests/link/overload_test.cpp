@@ -113,57 +113,6 @@ TEST(Grant, BindsAFloodOfAnyKindAndEndsUnlessItIsRenewed) {
   }
 }
 
-// The next three are for a neighbour that makes no grants.
-TEST(Shedding, RefusesThePacketsWithFewestHopsBehindThemAndSparesALightLink) {
-  const auto hops_refused = [](Duration backlog, std::size_t bytes) {
-    OverloadWatch watch;
-    Instant now(1h);
-    watch.note_round_trip(10ms, now);
-    for (int report = 0; report < 10; ++report) watch.note_behind(now += 100ms);
-    watch.sheds(now - 10ms - backlog, bytes, now);
-    unsigned hops = 0;
-    while (hops < 20 && watch.refuses(hops)) ++hops;
-    return hops;
-  };
-  EXPECT_EQ(hops_refused(90ms, 1 << 20), 0);
-  EXPECT_EQ(hops_refused(120ms, 1 << 20), 1);
-  EXPECT_EQ(hops_refused(220ms, 1 << 20), 3);
-  EXPECT_EQ(hops_refused(450ms, 1 << 20), 20);
-  EXPECT_EQ(hops_refused(450ms, 3000), 0);
-}
-
-TEST(Shedding, TakesAHiccupSoonAfterAnOverloadForAHiccup) {
-  OverloadWatch watch;
-  Instant now(1h);
-  watch.note_round_trip(0ms, now);
-  // Returns whether it refused any packet.
-  const auto run = [&](Duration time, Duration backlog, bool is_behind) {
-    bool has_shed = false;
-    for (const Instant end = now + time; now < end; now += 10ms) {
-      if (is_behind) watch.note_behind(now);
-      has_shed |= watch.sheds(now - backlog, 1 << 20, now);
-    }
-    return has_shed;
-  };
-  EXPECT_TRUE(run(4s, 400ms, true));
-  EXPECT_FALSE(run(1100ms, 50ms, false));
-  EXPECT_FALSE(run(600ms, 400ms, true));
-}
-
-TEST(Shedding, EndsThoughTheNeighborsTurnsStayFarApart) {
-  OverloadWatch watch;
-  Instant now(1h);
-  watch.note_round_trip(0ms, now);
-  for (int step = 0; step < 400; ++step) {
-    watch.note_behind(now += 10ms);
-    watch.sheds(now - 400ms, 1 << 20, now);
-  }
-  for (Duration since{}; since < 3s; since += 10ms) {
-    const bool sheds = watch.sheds(now + since - since % 300ms, 1 << 20, now + since);
-    ASSERT_FALSE(sheds && since > 1s);
-  }
-}
-
 TEST(Shedding, TakesNeitherARepairNorAGrownDelayForABacklog) {
   TwoEnds pair;
   pair.set_both({.delay = 40ms});

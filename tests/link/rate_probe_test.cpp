@@ -156,22 +156,20 @@ TEST(RateProbe, StillCostsPacketsOnAFullUplinkWithNoQueue) {
 }
 
 TEST(RateProbe, FailsUntilTheLinkIsMendedAndNeverCostsItOut) {
-  for (const std::uint64_t capabilities : {kCapabilities, std::uint64_t{0}}) {
-    for (const Duration delay : {1ms, 40ms}) {
-      for (const Duration queue : {5ms, 50ms, 2000ms}) {
-        for (const double mbps : {1.0, 4.0, 8.5}) {
-          SCOPED_TRACE(::testing::Message() << delay / 1ms << " ms, " << queue / 1ms << " ms, " << mbps);
-          TwoEnds pair(1, {2, 2}, capabilities);
-          pair.set_both({.delay = delay, .mbps = mbps, .queue = queue});
-          settle(pair);
-          order(pair, kOrder);
-          pair.run_for(5s);
-          EXPECT_EQ(passes(pair), 0);
-          pair.ends[0].fibre.mbps = kProbeMbps;
-          pair.run_for(2200ms);
-          EXPECT_GT(passes(pair), 0);
-          EXPECT_FALSE(pair.was_ever_costed_out());
-        }
+  for (const Duration delay : {1ms, 40ms}) {
+    for (const Duration queue : {5ms, 50ms, 2000ms}) {
+      for (const double mbps : {1.0, 4.0, 8.5}) {
+        SCOPED_TRACE(::testing::Message() << delay / 1ms << " ms, " << queue / 1ms << " ms, " << mbps);
+        TwoEnds pair(1, {2, 2});
+        pair.set_both({.delay = delay, .mbps = mbps, .queue = queue});
+        settle(pair);
+        order(pair, kOrder);
+        pair.run_for(5s);
+        EXPECT_EQ(passes(pair), 0);
+        pair.ends[0].fibre.mbps = kProbeMbps;
+        pair.run_for(2200ms);
+        EXPECT_GT(passes(pair), 0);
+        EXPECT_FALSE(pair.was_ever_costed_out());
       }
     }
   }

@@ -33,9 +33,9 @@ INSTANTIATE_TEST_SUITE_P(Link, RandomLoss,
                          testing::Combine(testing::Values(0.01, 0.2, 0.5), testing::Values(0.2, 5, 50),
                                           testing::Values(0, 5)));
 
-TEST(Repair, WorksInASessionWithNoCapabilities) {
+TEST(Repair, WorksWithOneWorkerOrSeveral) {
   for (const unsigned workers : {1, 4}) {
-    TwoEnds pair(1, {workers, workers}, 0);
+    TwoEnds pair(1, {workers, workers});
     pair.set_both({.delay = 5ms, .loss = 0.3});
     pair.offer(20, 3s, 600);
     pair.run_for(2s);

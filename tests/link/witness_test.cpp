@@ -136,13 +136,6 @@ TEST(Witness, AsksAboutAnIdleLinkOnlyWhenToldToCheckIt) {
   EXPECT_NE(first_proof(link), kNever);
 }
 
-TEST(Witness, AsksNoNeighbourThatCannotTestify) {
-  TwoEnds link(1, {1, 1}, kCapabilities & ~kTestifies);
-  warm_up(link);
-  EXPECT_EQ(time_to_prove(link, {true, true}), Duration::max());
-  EXPECT_EQ(link.ends[0].count(LinkEvent::kInquiries), 0);
-}
-
 TEST(Witness, WaitsOutTheSilenceThatTheOperatorAllows) {
   TwoEnds link;
   for (TwoEnds::End& end : link.ends) {

@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "core/wire/capabilities.hpp"
-
 namespace plantain {
 namespace {
 
@@ -49,7 +47,7 @@ class UnderChurn : public testing::Test {
   }
 
   Database database_;
-  Flooder flooder_{15ms, 2ms, kCapabilities};
+  Flooder flooder_{15ms, 2ms};
   Instant now_{1h};
   std::uint64_t sequence_ = 1;
   std::uint64_t counter_ = 0;

@@ -270,7 +270,7 @@ void ControlPlane::advance(Instant now) {
   parts.prefixes.advance(
       parts.routes.table(),
       parts.start.look(parts.link_state.ports(), *parts.routes.table(), settings().timers, now), now);
-  parts.limits.advance(parts.views.latest()->features);
+  parts.limits.advance();
   parts.end_start(now);
   if (moves.opens_ways) parts.load.note_new_ways(now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });

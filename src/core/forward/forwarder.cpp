@@ -17,7 +17,6 @@
 #include "core/forward/sender_signals.hpp"
 #include "core/forward/stamping.hpp"
 #include "core/link/links.hpp"
-#include "core/wire/capabilities.hpp"
 
 namespace plantain {
 namespace {
@@ -396,10 +395,11 @@ class Forwarder::Engine {
     return is_held;
   }
 
-  // Rule P6. Its ingress had not yet heard of a router that takes less. Null if it has gone on in pieces.
+  // Rule P6. Its ingress had not yet heard that this router takes less. Null if it has gone on in pieces.
   [[gnu::noinline]] std::optional<Decision> fit_jumbo(Record record, Arrival arrival, Decision decision) {
     const ByteView packet = record.payload;
-    const std::size_t mtu = largest_packet_by(decision.port);
+    const std::size_t mtu =
+        decision.port == PortNumber::kNone ? table_.largest_packet_to(table_.self) : kLargestJumbo;
     if (packet.size() <= mtu) return decision;
     if (ip_packet_size(packet) != packet.size() || !is_well_formed_ip(packet))
       return Decision{.drop = PacketDrop::kMalformedIp};
@@ -413,12 +413,6 @@ class Forwarder::Engine {
       errors_.emplace_back(egress, Bytes(error.begin(), error.end()));
     });
     return Decision{.drop = PacketDrop::kTooBig};
-  }
-
-  std::size_t largest_packet_by(PortNumber port) const {
-    if (port == PortNumber::kNone) return table_.largest_packet_to(table_.self);
-    const bool reads_jumbos = ((*table_.ports)[raw(port)].session->capabilities & kReadsJumbos) != 0;
-    return reads_jumbos ? kLargestJumbo : kCustomerMtu;
   }
 
   void conclude_piece(const Record& whole, ByteView piece, Arrival arrival, Decision decision) {

@@ -21,7 +21,6 @@ void ReportCourier::send(const DetouredReport& report) {
     send_by(way, report.neighbor, {errand, report.link, report.inquiry, {}, report.datagram});
 }
 
-// A router of 0.8.0 goes by the address, and its default route to the last link is mostly the same way.
 void ReportCourier::send_by(const ReportWay& way, RouterId egress, Detour detour) {
   detour.ports = way.ports;
   if (!way.ports.empty()) originate(egress, encode_detour(detour), way.last_link, RecordHeader::kDetour);

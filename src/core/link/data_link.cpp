@@ -49,7 +49,7 @@ bool heeds_own_pace(const ClassQueue& queue, unsigned workers) {
 
 InboundStream& DataLink::stream_of(Lane& lane, TrafficClass traffic_class) {
   std::unique_ptr<InboundStream>& stream = lane.streams[raw(traffic_class)];
-  if (!stream) stream = std::make_unique<InboundStream>(states_facts(), context_.socket_dropped);
+  if (!stream) stream = std::make_unique<InboundStream>(context_.socket_dropped);
   return *stream;
 }
 
@@ -130,7 +130,6 @@ DataLink::Lane& DataLink::lane_of(unsigned number) {
 
 bool DataLink::is_shed(const Record& record, std::uint8_t tos) {
   if (!is_shedding() || record.header.kind != RecordKind::kIpPacket) return false;
-  if (sheds_by_age_) return overload_.refuses(record.header.hops);
   return !grantee_.admits(Minorities::kind_of(record.payload, tos), record.header.hops,
                           record.header.size + kTrailHopSize, context_.now);
 }
@@ -169,7 +168,7 @@ bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
 }
 
 DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView datagram) {
-  const auto [drop, transmission, counter, body] = keys_.open(datagram, context_.opened_data, states_facts());
+  const auto [drop, transmission, counter, body] = keys_.open(datagram, context_.opened_data, true);
   if (drop != DatagramDrop::kNone) return {drop};
   if (!has_sound_place(body, counter)) return {DatagramDrop::kMalformed};
   Lane& lane = lane_of(lane_in(header.kind));
@@ -232,7 +231,6 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
   if (!is_detoured) {
     lane.last_direct_received = std::max(lane.last_direct_received, opened.counter);
     witness_.note_heard(context_.now);
-    is_granted_to_ |= first.grant.has_value();
     if (first.grant && &lane == lanes_[0].get()) grantee_.hear(*first.grant, context_.now);
   } else if (first.inquiry) {
     lane.inquiry = std::make_unique<LinkReport>(*report);
@@ -271,23 +269,11 @@ void DataLink::note_neighbor_overloaded(bool is_behind) {
   monitor_.rate->note_busy_host(context_.now);
   monitor_.excuse_overload(context_.now + kOverloadLasts, liveness());
   // Any of them may be its socket's. One that is behind tells of its drops long before they are repaired.
-  if (is_behind || !states_facts()) monitor_.forgive_losses();
+  if (is_behind) monitor_.forgive_losses();
 }
 
 bool DataLink::is_neighbor_behind() const {
-  return overload_.may_shed(context_.now) || grantee_.is_limited(context_.now);
-}
-
-void DataLink::shed_overload() {
-  Instant oldest = context_.now;
-  std::size_t bytes = 0;
-  if (overload_.may_shed(context_.now)) {
-    queues_.for_each([&](ClassQueue& queue) {
-      oldest = std::min(oldest, queue.stream.oldest_unread());
-      bytes += queue.stream.datagrams_unread() * queues_.datagram_size();
-    });
-  }
-  sheds_by_age_ = !is_granted_to_ && overload_.sheds(oldest, bytes, context_.now);
+  return overload_.is_behind(context_.now) || grantee_.is_limited(context_.now);
 }
 
 // What came by another way says nothing of this link.
@@ -382,7 +368,6 @@ void DataLink::judge() {
 
 // Rule L11. Only a deaf neighbour takes up its fence, so a needless one harms no traffic.
 Instant DataLink::inquire() {
-  if ((session_->capabilities & kTestifies) == 0) return kNever;
   const Instant now = context_.now;
   Instant quiet_at = is_avoided_ ? kNever : monitor_.in_question_at(now);
   const bool may_be_slow = time_to_send(kUsualDatagram, budget_.rate()) > kAcknowledgementDelay;
@@ -497,7 +482,7 @@ Instant DataLink::transmit(bool closed_only) {
       }
       if (datagram.attempts == 1) note_first_repair(queue.traffic_class, counter);
       sealed.add(kind, counter, datagram.view(), datagram.begun,
-                 datagram.attempts > 0 && states_facts() ? Transmission::kRepair : Transmission::kFirst);
+                 datagram.attempts > 0 ? Transmission::kRepair : Transmission::kFirst);
     };
     const OutboundStream::Burst burst = queue.stream.take_burst(most_bytes, only_closed, now, seal);
     figures_.events[LinkEvent::kDatagramsSent].add(burst.count);
@@ -518,7 +503,6 @@ Instant DataLink::transmit(bool closed_only) {
   const Instant next = holds_back ? kNever : queues_.drain(closed_only, send);
   if (next != kNever) context_.last_paced = now;
   queues_.guard(now >= monitor_.silence.suspect_at(), overload_.is_swamped(context_.now));
-  shed_overload();
   return next;
 }
 
@@ -676,7 +660,7 @@ Instant DataLink::probe() {
 
 // It is data like any other: one record that holds an empty report, padded with `filling`. Returns its size.
 std::size_t DataLink::send_filler(ClassQueue& queue, Bytes filling) {
-  constexpr std::size_t kLargestFiller = 3072;  // The largest record that 0.8.0 takes.
+  constexpr std::size_t kLargestFiller = 3072;
   constexpr std::size_t kAround = sizeof(RecordHeader) + kTrailHopSize;
   const std::size_t most = std::min(kLargestFiller, queue.stream.bundler().room_in_a_datagram());
   filling.resize(std::clamp(filling.size(), kAround + kHeaderSize + 1 + kTagSize, most));
@@ -765,7 +749,7 @@ void DataLink::send_detoured(Lane& lane, const LinkReport& report, DetouredRepor
   const ByteView datagram = seal_report(lane, report, false);
   order.neighbor = session_->neighbor;
   order.datagram.assign(datagram.begin(), datagram.end());
-  if ((session_->capabilities & kTestifies) != 0) order.link = session_->port;
+  order.link = session_->port;
   context_.detoured.push_back(std::move(order));
 }
 
@@ -810,7 +794,6 @@ void DataLink::review() {
   const double learnt_rate = monitor_.rate->rate();
   if (learnt_rate > 0 || monitor_.rate->pace() != kUnpaced) rest_.note_busy(*session_->shared, now);
   budget_.review(monitor_.rate->pace(), learnt_rate > 0, now);
-  if (liveness() == Liveness::kAlive) overload_.note_round_trip(monitor_.silence.round_trip(), now);
   for (const auto& lane : lanes_) {
     const bool had_limit = lane->grantor.grant() > 0;
     lane->grantor.review({now < context_.behind_until, context_.socket_dropped}, now);

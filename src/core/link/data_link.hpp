@@ -108,7 +108,6 @@ class DataLink {
 
   Lane& lane_of(unsigned number);
   InboundStream& stream_of(Lane& lane, TrafficClass traffic_class);
-  bool states_facts() const { return (session_->capabilities & kStatesFacts) != 0; }
   Liveness liveness() const { return health_.verdict().liveness; }
   std::uint8_t heed_ecn();
   std::uint8_t ecn_for(const ClassQueue& queue, const OutboundStream::Burst& burst);
@@ -120,8 +119,7 @@ class DataLink {
   [[gnu::noinline]] bool may_join(ClassQueue& queue, Record& record, std::uint8_t tos);
   void allow_for_held_answers();
   void note_neighbor_overloaded(bool is_behind);
-  void shed_overload();
-  bool is_shedding() const { return sheds_by_age_ || grantee_.is_limited(context_.now); }
+  bool is_shedding() const { return grantee_.is_limited(context_.now); }
   bool is_shed(const Record& record, std::uint8_t tos);
   bool is_neighbor_behind() const;
   // Finding a limit costs a packet, so one stream's finding serves all. It may be false, so each keeps to the
@@ -202,8 +200,6 @@ class DataLink {
   bool is_avoided_ = false;
   bool has_new_routes_ = false;
   bool owes_limits_ = false;
-  bool is_granted_to_ = false;  // The neighbour has shown that it makes grants.
-  bool sheds_by_age_ = false;
 };
 
 }  // namespace plantain

@@ -5,7 +5,6 @@
 
 #include "core/link/rate/pacer.hpp"
 #include "core/linkstate/crowded_beats.hpp"
-#include "core/wire/capabilities.hpp"
 
 namespace plantain {
 namespace {
@@ -49,14 +48,14 @@ std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endp
     context_.twin_heard = now;
     context_.shell.report(DuplicateId{});
   }
-  if (outcome.rejection == Rejection::kCannotEncrypt && !session_) report_.cause = LinkCause::kCannotEncrypt;
+  if (outcome.rejection == Rejection::kOldRelease && !session_) report_.cause = LinkCause::kOldRelease;
   if (!outcome.rejection) open_session(hello, sender, outcome, now);
   return outcome.rejection;
 }
 
 void Adjacency::send_hello(const Hello& hello, std::optional<Endpoint> to) {
   Hello whole = hello;
-  whole.database_digest = context_.database.digest();
+  whole.database_digest = std::max<std::uint64_t>(context_.database.digest(), 1);  // An empty one's is 0.
   send(Channel::kControl, encode_hello(whole, keys_.front()), to);
 }
 
@@ -75,7 +74,6 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
   report_.neighbor = hello.sender.router;
   may_lead_elsewhere_ = false;
 
-  const std::uint64_t capabilities = shared_capabilities(outcome.local, hello.sender);
   LinkSession link{
       .epoch = ++context_.last_epoch,
       .port = settings().number,
@@ -84,17 +82,15 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
       .neighbor_address = sender,
       .outlet = settings().outlet,
       .datagram_capacity = datagram_capacity(std::min(settings().mtu, hello.mtu), sender.address.family),
-      .capabilities = capabilities,
+      .capabilities = shared_capabilities(outcome.local, hello.sender),
       .is_roaming_end = hello.sender.wants_locators};
-  session_ = std::make_unique<Session>(Session{
-      SecureChannel(std::move(link), outcome.local, hello.sender, keys_),
-      KeyAgreement(outcome.local, hello.sender, keys_, context_.shell),
-      Whereabouts(sender, settings().roams && (capabilities & kSendsLocators) != 0,
-                  std::exchange(sightings_, {})),
-      Flooder(timers.beat, outcome.round_trip, capabilities), outcome.round_trip, now, outcome.reply});
+  session_ = std::make_unique<Session>(
+      Session{SecureChannel(std::move(link), outcome.local, hello.sender, keys_),
+              KeyAgreement(outcome.local, hello.sender, keys_, context_.shell),
+              Whereabouts(sender, settings().roams, std::exchange(sightings_, {})),
+              Flooder(timers.beat, outcome.round_trip), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
-  // A neighbour that states no digest would count such a hello as a replay.
-  if (hello.database_digest != 0) session_->show_digest_at = now + kShowDigestInterval;
+  session_->show_digest_at = now + kShowDigestInterval;
   if (outcome.early_keys) session_->agreement.begin_with(*outcome.early_keys);
   session_->channel.use(session_->agreement.ciphers(now));
   if (settings().roams) follow_neighbor();
@@ -147,10 +143,9 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   context_.ports_changed |= message->status.lateness != session.neighbor.lateness;
   if (message->status.acknowledged != session.neighbor.acknowledged) session.awaited_since = now;
   session.neighbor = message->status;
-  // With items, such a neighbour asks only for their acknowledgement. Without asking, they stand for a beat.
-  const bool has_calm_items = !is_bare && (session.channel.session()->capabilities & kFloodsCalmly) != 0;
-  const bool is_unawaited = has_calm_items && !message->status.waiting;
-  session.owes_beat |= message->status.waiting && !has_calm_items;
+  // With items, a neighbour asks only for their acknowledgement. Without asking, they stand for a beat.
+  const bool is_unawaited = !is_bare && !message->status.waiting;
+  session.owes_beat |= is_bare && message->status.waiting;
   if (header.kind != DatagramKind::kPulse) session.heard_beside_pulses = now;
   if (now < session.heard_beside_pulses + kPulsesKeepSession) session.heard = now;
   session.flooder.on_status(message->status, context_.database, now);
@@ -268,8 +263,6 @@ void Adjacency::show_digest(Instant now) {
 
 void Adjacency::apply_encrypt_setting(Instant now) {
   if (!session_) return;
-  if (settings().encrypt && (session_->channel.session()->capabilities & kCanEncrypt) == 0)
-    return leave(now, LinkCause::kCannotEncrypt);
   session_->agreement.demand(settings().encrypt, now);
   agree_keys(now);
 }
@@ -445,8 +438,8 @@ bool Adjacency::is_resting(Instant now) const {
            (flooder.waits_for_beats() && !flooder.is_trusted(now)));
 }
 
-// Rule S8. Where some router would take part of the prefixes for all, only one that has just started and has
-// no second neighbour to pass them to may go ahead without them.
+// Rule S8. While no router has many prefixes there is no hurry, except for one that has just started and has
+// no second neighbour.
 bool Adjacency::knows_enough(Instant now) const {
   const bool is_new_leaf = !context_.has_joined && context_.settings.ports.size() == 1;
   const Timers& timers = context_.settings.timers;
@@ -623,7 +616,7 @@ void Adjacency::look_for_pulse(Instant now) {
 bool Adjacency::sends_pulses(Instant now) const {
   if (status() != LinkStatus::kUp || !context_.shell.carries_pulses()) return false;
   const LinkSession& link = *session_->channel.session();
-  return (link.capabilities & kReadsPulses) != 0 && context_.settings.timers.quiet_beat() <= kPulseInterval &&
+  return context_.settings.timers.quiet_beat() <= kPulseInterval &&
          session_->pulses.is_idle(*link.shared, now);
 }
 
@@ -749,7 +742,6 @@ PortReport Adjacency::report() const {
   report.reason = reason();
   if (session_ && settings().roams) report.heard_at = session_->whereabouts.of(Channel::kControl);
   report.is_encrypted = session_ && session_->agreement.is_encrypted();
-  report.can_encrypt = session_ && (session_->channel.session()->capabilities & kCanEncrypt) != 0;
   if (session_ && session_->lacks_common_keys && report.cause == LinkCause::kNone)
     report.cause = LinkCause::kNoKeys;
   if (may_lead_elsewhere_) report.neighbor = RouterId::kNone;

@@ -35,7 +35,7 @@ struct PortContext {
   bool ports_changed = true;
   bool has_joined = false;
   bool measures_delays = false;
-  bool can_route_without_prefixes = false;  // Every router can, and some has many (rule S8).
+  bool can_route_without_prefixes = false;  // Some router has many (rule S8).
 
   std::uint64_t last_epoch = 0;
   Duration hesitation{};                // Before a silent link is costed out (rule L4).

@@ -22,7 +22,7 @@ std::string_view to_string(LinkCause cause) {
                               "held_down",
                               "data_blocked",
                               "shrunk",
-                              "cannot_encrypt",
+                              "old_release",
                               "no_keys",
                               "neighbor_gave_up"};
   return kNames.at(raw(cause));
@@ -38,7 +38,7 @@ std::string_view to_string(HealthReason reason) {
 std::string_view to_string(Rejection rejection) {
   constexpr std::array<std::string_view, kRejectionCount> kNames{
       "malformed",     "wrong_version", "unknown_sender", "unknown_key",    "bad_tag",
-      "stale_session", "replay",        "unproven_offer", "wrong_neighbor", "cannot_encrypt"};
+      "stale_session", "replay",        "unproven_offer", "wrong_neighbor", "old_release"};
   return kNames.at(raw(rejection));
 }
 

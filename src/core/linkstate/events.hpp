@@ -27,7 +27,7 @@ enum class LinkCause : std::uint8_t {
   kHeldDown,
   kDataBlocked,
   kShrunk,
-  kCannotEncrypt,
+  kOldRelease,
   kNoKeys,
   kNeighborGaveUp,  // It left since it did not hear this router.
 };
@@ -42,7 +42,7 @@ enum class Rejection : std::uint8_t {
   kReplay,
   kUnprovenOffer,  // Answered, since a new offer and a recorded one look alike.
   kWrongNeighbor,
-  kCannotEncrypt,
+  kOldRelease,
 };
 inline constexpr std::size_t kRejectionCount = 10;
 

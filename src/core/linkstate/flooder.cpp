@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "core/linkstate/handshake.hpp"
-#include "core/wire/capabilities.hpp"
 #include "core/wire/port_labels.hpp"
 
 namespace plantain {
@@ -87,9 +86,8 @@ void strike_out(KeyRange range, std::vector<KeyRange>& ranges) {
 
 }  // namespace
 
-Flooder::Flooder(Duration beat, Duration round_trip, std::uint64_t capabilities)
-    : capabilities_(capabilities),
-      window_growth_(kFirstBytesPerMillisecond * (kLongestLink / 1ms)),
+Flooder::Flooder(Duration beat, Duration round_trip)
+    : window_growth_(kFirstBytesPerMillisecond * (kLongestLink / 1ms)),
       smoothed_round_trip_(kLongestLink + 3 * beat),
       shortest_round_trip_(kLongestLink) {
   on_handshake(round_trip);
@@ -103,8 +101,8 @@ void Flooder::on_handshake(Duration round_trip) {
 }
 
 void Flooder::put_links_first() {
-  puts_links_first_ = (capabilities_ & kReadsLinkSummaries) != 0;
-  if (puts_links_first_) summary_due_.push_back({.without_prefixes = true});
+  puts_links_first_ = true;
+  summary_due_.push_back({.without_prefixes = true});
 }
 
 std::vector<AdvertKey> Flooder::in_flight_within(KeyRange range) const {
@@ -188,7 +186,7 @@ std::size_t Flooder::count_in_flight(Manner manner) const {
 }
 
 bool Flooder::is_trusted(Instant now) const {
-  return (capabilities_ & kFloodsCalmly) != 0 && now - kSparesTime >= first_sent_ && now >= distrusted_until_;
+  return now - kSparesTime >= first_sent_ && now >= distrusted_until_;
 }
 
 void Flooder::distrust(Instant now) { distrusted_until_ = now + kLossMemory; }
@@ -398,7 +396,7 @@ Flooder::Load Flooder::fill(Bytes& datagram, std::size_t limit, const Database& 
     const Advert& advert = *database.find(due_.front());
     const bool fits = datagram.size() + kItemOverhead + advert.bytes().size() <= limit;
     if (!fits && !load.adverts.empty()) break;
-    if (!fits && (capabilities_ & kReadsPieces) != 0) {
+    if (!fits) {
       being_cut_ = advert;
       next_piece_ = 0;
       due_.pop();

@@ -30,8 +30,8 @@ class Flooder {
     kQuiet,    // It is also read with the beats.
   };
 
-  // `round_trip` is the handshake's, and `capabilities` are the session's.
-  Flooder(Duration beat, Duration round_trip, std::uint64_t capabilities);
+  // `round_trip` is the handshake's.
+  Flooder(Duration beat, Duration round_trip);
 
   // Another of the handshake's hellos has come, which may have waited less.
   void on_handshake(Duration round_trip);
@@ -108,7 +108,6 @@ class Flooder {
   std::size_t requeue(const std::function<bool(const InFlight&)>& is_lost,
                       Urgency urgency = Urgency::kPressing);
 
-  std::uint64_t capabilities_;
   bool puts_links_first_ = false;
   std::optional<Advert> being_cut_;
   std::size_t next_piece_ = 0;

@@ -50,7 +50,12 @@ Handshake::Outcome Handshake::receive(const Hello& hello, const SessionEnd* pres
     shell_.report(WrongNeighbor{port_.number, port_.neighbor_id, hello.sender.router});
     return {Rejection::kWrongNeighbor};
   }
-  if (port_.encrypt && (hello.sender.capabilities & kCanEncrypt) == 0) return {Rejection::kCannotEncrypt};
+  if (is_from_old_release(hello)) {
+    // 0.10.0 states no digest in an answer that it gives before its first advertisement. Its offer follows,
+    // unless it waits for a roaming end.
+    const bool is_sure = hello.stage == HelloStage::kOffer || hello.sender.wants_locators;
+    return {is_sure ? Rejection::kOldRelease : Rejection::kStaleSession};
+  }
   if (hello.stage == HelloStage::kOffer) {
     return {Rejection::kUnprovenOffer,
             has_carrier ? std::optional(reply_to(hello, HelloStage::kAnswer, now)) : std::nullopt};

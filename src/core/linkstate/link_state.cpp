@@ -151,7 +151,7 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
   context_.database.store(context_.shell.copy_to_keep(advert));
   context_.neighborhood.forget(key);
   tombstones_.note_stored(key);
-  if (key.part == 0) note_release(advert);
+  if (key.part == 0) note_table_size(advert);
   effect.keeps_all_paths = effect.kind == Effect::Kind::kPlanned && has_upgraded_stub() &&
                            context_.neighborhood.keeps_all_paths(effect);
   for (const auto& [number, port] : ports_) {
@@ -436,14 +436,14 @@ void LinkState::describe_links(Instant now) {
   originator_.describe_links(settings(), links, restarting, down);
 }
 
-// Rule S8. A router of 0.8.0 would take part of a table for all. With only small tables there is no hurry.
-void LinkState::note_release(const Advert& first_part) {
-  const auto note = [router = first_part.key().origin](absl::btree_set<RouterId>& routers, bool is_one) {
-    is_one ? void(routers.insert(router)) : void(routers.erase(router));
-  };
-  note(without_groups_, !first_part.origin_reads_groups() && !first_part.is_retired());
-  note(with_several_parts_, !first_part.item(AdvertItem::kLastPrefixPart).empty());
-  context_.can_route_without_prefixes = without_groups_.empty() && !with_several_parts_.empty();
+// Rule S8. With only small tables there is no hurry.
+void LinkState::note_table_size(const Advert& first_part) {
+  if (first_part.item(AdvertItem::kLastPrefixPart).empty()) {
+    with_several_parts_.erase(first_part.key().origin);
+  } else {
+    with_several_parts_.insert(first_part.key().origin);
+  }
+  context_.can_route_without_prefixes = !with_several_parts_.empty();
 }
 
 bool LinkState::is_joining(Instant now) const {

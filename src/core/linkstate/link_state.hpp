@@ -96,7 +96,7 @@ class LinkState {
   bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }
   bool has_just_stopped(const Adjacency& port, Instant now) const;
   void describe_links(Instant now);
-  void note_release(const Advert& first_part);
+  void note_table_size(const Advert& first_part);
   void apply_port_settings(Instant now);
   Adjacency* find_port(PortNumber number) const;
 
@@ -111,7 +111,6 @@ class LinkState {
   Instant next_measuring_{};
   std::size_t unsettled_links_ = 0;  // Coming up, or up ahead of the prefixes.
   absl::btree_map<RouterId, Instant> restarted_;
-  absl::btree_set<RouterId> without_groups_;
   absl::btree_set<RouterId> with_several_parts_;
   std::vector<AdvertKey> stored_;
   std::vector<std::pair<PortNumber, AdvertKey>> spared_;

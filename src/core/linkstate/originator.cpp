@@ -163,7 +163,7 @@ void Originator::describe_labels(std::span<const PortSettings> ports) {
   describe_kind(AdvertItem::kStockRouter, &PortSettings::stock_routers);
 }
 
-// To 0.8.0 these are parts whose prefixes have gone, which it floods and counts like any other.
+// They lie in parts that are lent by the prefixes, and are flooded and counted like those.
 void Originator::describe_notes(std::uint8_t type, std::vector<AdvertItem> notes) {
   std::vector<AdvertContent> contents = pack(std::move(notes));
   std::vector<std::uint16_t>& parts = note_parts_[type];

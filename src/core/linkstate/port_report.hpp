@@ -31,7 +31,6 @@ struct PortReport {
   HealthReason reason{};  // Of the workers' worst verdict.
   bool is_encrypted = false;
   std::optional<Endpoint> heard_at;  // A roaming neighbour's control port.
-  bool can_encrypt = false;          // The neighbour, in the present session.
 };
 
 }  // namespace plantain

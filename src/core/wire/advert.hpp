@@ -145,7 +145,7 @@ struct AdvertContent {
   bool retired = false;      // It is a tombstone (rule R9).
   bool withholding = false;  // None of the router's prefixes counts for now.
   bool has_prefixes = false;
-  bool reads_groups = false;  // It can route on part of another's prefixes (rule T7). 0.8.0 cannot.
+  bool reads_groups = false;  // It can route on part of another's prefixes. Only 0.10.0 asks.
   bool is_returning = false;  // It has restarted, and some neighbour may be yet to hear of it (rule F6).
 
   // Replaces the item of this type, or removes it if `value` is empty. Items stay in order of type.

@@ -10,22 +10,14 @@ namespace plantain {
 // The router gives standby links their penalty (rule T2).
 inline constexpr std::uint32_t kStandbyLinks = 1;
 
-// It passes on jumbo packets (rule P6).
-inline constexpr std::uint32_t kCarriesJumbos = 1 << 1;
-
-// Each part that it names exists, and it says that it is restarting only while a link may come up (rules T8
-// and T10). This one needs no other router.
-inline constexpr std::uint32_t kEndsItsWaits = 1 << 2;
-
-// Each of its ports is among its links or its down links. This one needs no other router either.
-inline constexpr std::uint32_t kNamesAllPorts = 1 << 3;
-
 // It counts a drained router's drained link as two drains (rule T2).
 inline constexpr std::uint32_t kAddsDrains = 1 << 4;
 
-// Of this release. 0.8.0 has none.
-inline constexpr std::uint32_t kFeatures =
-    kStandbyLinks | kCarriesJumbos | kEndsItsWaits | kNamesAllPorts | kAddsDrains;
+// Those two, and three that only 0.10.0 asks for. A router that lacks any is older, and is not supported.
+inline constexpr std::uint32_t kBaseFeatures = 0x1f;
+
+// Of this release.
+inline constexpr std::uint32_t kFeatures = kBaseFeatures;
 
 inline std::uint32_t features_of(const Advert& first_part) {
   return ByteReader(first_part.item(AdvertItem::kFeatures)).read<std::uint32_t>();

@@ -73,10 +73,8 @@ std::optional<Hello> decode_hello(ByteView datagram) {
   hello.stamp = reader.read<std::uint32_t>();
   hello.echoed_stamp = reader.read<std::uint32_t>();
   const auto flags = reader.read<std::uint8_t>() == kFlagsFollow ? reader.read<std::uint8_t>() : 0;
-  hello.sender.demands_encryption =
-      (hello.sender.capabilities & kCanEncrypt) != 0 && (flags & kDemandsEncryption) != 0;
-  hello.sender.wants_locators =
-      (hello.sender.capabilities & kSendsLocators) != 0 && (flags & kWantsLocators) != 0;
+  hello.sender.demands_encryption = (flags & kDemandsEncryption) != 0;
+  hello.sender.wants_locators = (flags & kWantsLocators) != 0;
   if ((flags & kDigestFollows) != 0) hello.database_digest = reader.read<std::uint64_t>();
   if ((flags & kPublicKeyFollows) != 0) hello.public_key = reader.read<PublicKey>();
   if (hello.stage < HelloStage::kOffer || hello.stage > HelloStage::kConfirm ||

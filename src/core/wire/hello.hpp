@@ -54,6 +54,11 @@ struct Hello {
   std::optional<PublicKey> public_key;  // For early keys (rule S9).
 };
 
+// 0.9.0 has every capability of 0.10.0, but states no digest.
+constexpr bool is_from_old_release(const Hello& hello) {
+  return hello.database_digest == 0 || (hello.sender.capabilities & kBaseCapabilities) != kBaseCapabilities;
+}
+
 inline constexpr std::uint16_t kMinMtu = 1280;
 
 Bytes encode_hello(const Hello& hello, const SharedKey& key);

@@ -23,7 +23,7 @@ struct Overrun {
 // Another router's link, for whose lack of room this one keeps a bad link in use.
 struct AwaitedLink {
   Address link;
-  float wanted = 0;  // The room that would do. A router of 0.9.0 does not say.
+  float wanted = 0;  // The room that would do.
 
   bool operator==(const AwaitedLink&) const = default;
 };

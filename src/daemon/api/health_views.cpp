@@ -74,7 +74,7 @@ json status_view(const HealthSnapshot& health) {
           {"install_table", table_view(health.kernel.tables.install_table, health.kernel.installed_routes)},
           {"follow_table", table_view(health.kernel.tables.follow_table, health.kernel.followed_routes)},
           {"routes_refused", health.kernel.refused_routes},
-          {"standby_ignored_for", health.standby.older_routers},
+          {"old_routers", health.old_routers},
           {"confirm_within_s", health.trial_end != kNever
                                    ? json(std::max(health.trial_end - health.taken, Duration{}) / 1.0s)
                                    : json()},

@@ -73,7 +73,7 @@ class AllLinks {
         for (const DownLink& link : entry.down_links) add({id, link.port}, link.far_end);
       }
     }
-    // The graph remembers links whose ends have since restarted or stopped, or run 0.9.0.
+    // The graph remembers links whose ends have since restarted or stopped.
     for (EdgeIndex edge = 0; edge < shape.edges().size(); ++edge) {
       const Address near = shape.near_end(edge);
       const Address far = shape.far_end(edge);
@@ -104,7 +104,7 @@ class AllLinks {
     const auto found = routers_.find(near.router);
     if (found == routers_.end()) return false;
     const Directory::Entry& router = found->second;
-    return !router.reachable || !router.names_all_ports ||
+    return !router.reachable ||
            std::ranges::count(router.down_links, DownLink{near.port, {.port = far.port}}) > 0;
   }
 

@@ -45,7 +45,6 @@ std::optional<LinkThreat> threat_to_link(const PortReport& link, const RouterCon
   if (next->neighbor_address != port.neighbor_address || next->neighbor_port != port.neighbor_port ||
       !next->admits(link.neighbor))
     return LinkThreat{true, "its port is given another far end"};
-  if (next->encrypt && !link.can_encrypt) return LinkThreat{true, "the neighbour's release cannot encrypt"};
   const IgpConfig igp = running.igp.value_or(IgpConfig{});
   const IgpConfig next_igp = edited.igp.value_or(IgpConfig{});
   if (igp.protocol != next_igp.protocol || igp.markers != next_igp.markers)

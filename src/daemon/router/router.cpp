@@ -8,6 +8,7 @@
 
 #include "common/base/thread_priority.hpp"
 #include "core/linkstate/pulse_watch.hpp"
+#include "core/wire/features.hpp"
 #include "daemon/igp/igp_agent.hpp"
 #include "daemon/ports/udp_control_underlay.hpp"
 #include "daemon/process/watched_step.hpp"
@@ -386,6 +387,7 @@ HealthSnapshot Router::health() {
       .neighbor_names = recorder_.neighbor_names(),
       .prices = plane_.load_report(),
       .standby = standby_.status(plane_),
+      .old_routers = plane_.routers_without(kBaseFeatures),
       .classes = settings().classes,
       .missing_interfaces = interfaces_.missing(),
       .table = plane_.table(),

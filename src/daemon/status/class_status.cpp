@@ -8,7 +8,7 @@ std::string_view explain(ClassStatus status) {
       "its path is still being searched for, or waits for a change to settle",
       "every way crosses a link that it should avoid",
       "there is a better way, but none was found that legacy routers would carry",
-      "a link has not told its delay, which takes a few seconds and a router newer than 0.8.0 at one end",
+      "a link has not told its delay, which takes a few seconds",
       "this is a legacy router, which stamps nothing"};
   return kReasons.at(raw(status));
 }

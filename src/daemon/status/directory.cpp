@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 
 #include "common/input/input_error.hpp"
-#include "core/wire/features.hpp"
 #include "core/wire/port_labels.hpp"
 
 namespace plantain {
@@ -29,7 +28,6 @@ Directory::Directory(const TopologySnapshot& snapshot) : descriptions_(snapshot.
       whole.drained = part.drained;
       whole.name = part.name;
       whole.withholding = part.withholding;
-      entry.names_all_ports = (features_of(advert) & kNamesAllPorts) != 0;
     }
     if (advert.key().holds_links())
       std::ranges::copy(down_links_in(part), std::back_inserter(entry.down_links));

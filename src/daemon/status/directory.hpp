@@ -25,7 +25,6 @@ class Directory {
     std::vector<LinkDelay> delays;
     std::set<PortNumber> standby;
     std::vector<DownLink> down_links;
-    bool names_all_ports = false;
     bool reachable = false;
   };
 

@@ -56,9 +56,8 @@ std::string explain(const DatagramRejected& rejection) {
       return "it offers a session, and has yet to prove that it is not a recording";
     case Rejection::kWrongNeighbor:
       return "it is from another router than the port's `neighbor_id`";
-    case Rejection::kCannotEncrypt:
-      return "its port here has `encrypt`, but that router's release cannot encrypt, so the link stays down; "
-             "upgrade that router";
+    case Rejection::kOldRelease:
+      return "that router runs a release older than 0.10.0, so the link stays down; upgrade it";
   }
   return {};
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/control/control_plane.hpp"
+#include "core/wire/features.hpp"
 #include "daemon/status/class_status.hpp"
 #include "daemon/status/standby_status.hpp"
 
@@ -27,12 +28,16 @@ void PolicyLog::add_standby_links(const StandbyStatus& status, Troubles& trouble
   for (const auto& [port, state] : status.ports) {
     if (state == StandbyState::kIdle) continue;
     troubles[fmt::format("port {}: no standby link is in use there now", raw(port))] =
-        state == StandbyState::kInUse
-            ? fmt::format("port {}: the standby link is in use, for want of another way", raw(port))
-            : fmt::format(
-                  "port {}: `standby` is ignored while an older release is on {}; upgrade or retire it",
-                  raw(port), some_of(status.older_routers));
+        fmt::format("port {}: the standby link is in use, for want of another way", raw(port));
   }
+}
+
+void PolicyLog::add_old_routers(const ControlPlane& plane, Troubles& troubles) {
+  const std::vector<RouterId> routers = plane.routers_without(kBaseFeatures);
+  if (routers.empty()) return;
+  troubles["no router is older than 0.10.0 now"] = fmt::format(
+      "a release older than 0.10.0 is on {}, which this one does not support; upgrade or retire it",
+      some_of(routers));
 }
 
 void PolicyLog::add_classes(const ControlPlane& plane, Troubles& troubles) {
@@ -55,6 +60,7 @@ void PolicyLog::look(const ControlPlane& plane, const StandbyWatch& standby, Ins
   next_look_ = now + kLookInterval;
   Troubles troubles;
   add_standby_links(standby.status(plane), troubles);
+  add_old_routers(plane, troubles);
   add_classes(plane, troubles);
   for (const auto& [relief, warning] : troubles) {
     const auto seen = seen_.find(relief);

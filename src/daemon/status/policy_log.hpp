@@ -22,6 +22,7 @@ class PolicyLog {
   using Troubles = std::map<std::string, std::string>;
 
   static void add_standby_links(const StandbyStatus& status, Troubles& troubles);
+  static void add_old_routers(const ControlPlane& plane, Troubles& troubles);
   static void add_classes(const ControlPlane& plane, Troubles& troubles);
 
   Instant next_look_{};

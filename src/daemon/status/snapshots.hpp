@@ -37,6 +37,7 @@ struct HealthSnapshot {
   std::map<RouterId, std::string> neighbor_names;
   LoadReport prices;
   StandbyStatus standby;
+  std::vector<RouterId> old_routers;  // Of releases that are not supported.
   std::vector<ClassSettings> classes;
   std::set<PortNumber> missing_interfaces;
   std::shared_ptr<const ForwardingTable> table;

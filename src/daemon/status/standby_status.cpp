@@ -1,7 +1,6 @@
 #include "daemon/status/standby_status.hpp"
 
 #include "core/control/control_plane.hpp"
-#include "core/wire/features.hpp"
 #include "runtime/worker/data_plane.hpp"
 
 namespace plantain {
@@ -16,15 +15,12 @@ StandbyStatus by_default_routes(const ControlPlane& plane) {
   const RouterSettings& router = plane.settings();
   const Graph& graph = plane.installed_graph();
   StandbyStatus status;
-  if (std::ranges::any_of(router.ports, &PortSettings::standby))
-    status.older_routers = plane.routers_without(kStandbyLinks);
   for (const PortSettings& port : router.ports) {
     const EdgeIndex edge = graph.shape->edge_at({router.id, port.number});
     if (!port.standby && (edge == kNoEdge || !has_standby_penalty(graph.costs[edge]))) continue;
     // Any route that takes the link begins with the route to the neighbour.
     const bool is_used = edge != kNoEdge && plane.route_tree()[graph.shape->edges()[edge].to].parent == edge;
-    const StandbyState state = is_used ? StandbyState::kInUse : StandbyState::kIdle;
-    status.ports[port.number] = status.older_routers.empty() ? state : StandbyState::kIgnored;
+    status.ports[port.number] = is_used ? StandbyState::kInUse : StandbyState::kIdle;
   }
   return status;
 }

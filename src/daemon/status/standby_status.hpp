@@ -4,7 +4,6 @@
 #include <array>
 #include <map>
 #include <string_view>
-#include <vector>
 
 #include "common/base/ids.hpp"
 #include "common/base/time.hpp"
@@ -14,12 +13,11 @@ namespace plantain {
 class ControlPlane;
 class DataPlane;
 
-enum class StandbyState : std::uint8_t { kIdle, kInUse, kIgnored };
-inline constexpr std::array<std::string_view, 3> kStandbyWords{"idle", "in_use", "ignored"};
+enum class StandbyState : std::uint8_t { kIdle, kInUse };
+inline constexpr std::array<std::string_view, 2> kStandbyWords{"idle", "in_use"};
 
 struct StandbyStatus {
   std::map<PortNumber, StandbyState> ports;  // Those that either end has put on standby.
-  std::vector<RouterId> older_routers;       // The reason why some are ignored.
 };
 
 // Any router's class may take a link that no default route does, so it also goes by the packets that cross.

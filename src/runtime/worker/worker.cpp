@@ -34,12 +34,6 @@ constexpr Duration kLongestSleep = kReviewInterval * 3 / 2;
 constexpr std::size_t kMostWaitingReports = 16 << 10;
 constexpr int kWorkerNice = 5;
 
-bool all_allow_for_lateness(const PortTable& ports) {
-  return std::ranges::all_of(ports, [](const LinkTerms& terms) {
-    return !terms.session || (terms.session->capabilities & kAllowsForLateness) != 0;
-  });
-}
-
 bool roams_on_some_link(const PortTable& ports) {
   return std::ranges::any_of(
       ports, [](const LinkTerms& terms) { return terms.session && terms.session->is_roaming_end; });
@@ -129,7 +123,7 @@ void Worker::run() {
     catch_up.note_packets(now, pacer.foreseen_lateness() > 0ns, forwarder_.counters().passed_on.value(),
                           packets_handled());
     catch_up.note_round(now, is_behind && pacer.is_short_of_a_core(), pacer.bytes_per_second());
-    pacer.allow_lateness(may_be_late_ && now > forwarder_.last_paced() + kPacingMemory);
+    pacer.allow_lateness(now > forwarder_.last_paced() + kPacingMemory);
     pacer.note_round(now, round_had_data_ ? round_bytes_ : 0);
     has_a_core_ = pacer.has_a_core();
     heap.note_round(forwarder_.counters(), is_short_of_cpu, now);
@@ -297,7 +291,6 @@ void Worker::catch_up_forwarder(Instant now) {
     forwarder_.install(*table);
     access_.install(*table);
     wiring_.underlay->expect_mixed_lanes((*table)->ports && roams_on_some_link(*(*table)->ports));
-    may_be_late_ = (*table)->ports && all_allow_for_lateness(*(*table)->ports);
   }
 }
 

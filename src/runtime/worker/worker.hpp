@@ -90,7 +90,6 @@ class Worker final : ForwarderShell {
   std::array<Instant, kTun + 1> read_until_{};  // By source of packets.
   WorkerLateness lateness_;
   Instant oldest_read_ = kNever;  // When the first of this round's datagrams arrived.
-  bool may_be_late_ = false;
   bool has_a_core_ = false;
   std::uint64_t socket_drops_ = 0;
   std::size_t round_bytes_ = 0;  // Read since the last flush.

@@ -108,9 +108,8 @@ std::string status_table(const Json& status) {
         {"ALARM", fmt::format("the kernel refuses {} routes; the log says why", field("routes_refused"))});
   if (status.value("routes_left_out", false))
     table.add_row({"ALARM", "the kernel's table has more prefixes than can be advertised"});
-  if (const Json older = status.value("standby_ignored_for", Json::array()); !older.empty())
-    table.add_row(
-        {"ALARM", "standby links are ignored, since these routers run an older release: " + older.dump()});
+  if (const Json older = status.value("old_routers", Json::array()); !older.empty())
+    table.add_row({"ALARM", "upgrade or retire these routers, which are older than 0.10.0: " + older.dump()});
   if (status.at("duplicate_id").get<bool>()) table.add_row({"ALARM", "another router uses this router's id"});
   return table.to_string();
 }

@@ -60,24 +60,6 @@ def test_an_encrypting_tunnel_carries_no_link_through_a_device_that_the_main_tab
     expect_owed(hosts[0].bytes_sent("pl0") > before and a.port(2)["status"] != "down", False, True)
 
 
-@known_issue("0.9.0 leaves its host no routes that refuse the backbone's packets")
-def test_a_border_that_is_upgraded_from_0_9_0_gives_its_upstream_nothing_in_between(borders, released):
-    south = borders.routers["south"]
-    borders.add_prefixes("north", *INTERNET)
-    enter_at_south(borders)
-    south.stop()
-    south.bin_dir = released("0.9.0")
-    borders.start("south")
-    leaves_by(borders, "first")
-    wait_for(lambda: "lookup 1120500002" not in borders.hosts["south"].sh("ip rule"), "the older rules")
-    south.stop()
-    in_between = borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1)
-    south.bin_dir = None
-    borders.start("south")
-    leaves_by(borders, "first")
-    expect_owed(in_between, {}, {"second": 40})
-
-
 @known_issue("it looks the same as a packet that the router's last life delivered")
 def test_a_restarted_owner_serves_an_asymmetric_source_as_soon_as_any_other(network):
     def is_refused(attempt):

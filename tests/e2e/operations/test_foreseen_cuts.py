@@ -7,20 +7,9 @@ from routers import wait_for
 from test_safe_changes import WRONG, dry_run, try_for
 
 
-def test_a_dry_run_names_a_neighbor_that_cannot_encrypt(network, released):
-    a, _, c = network.build("ab ac")
-    c.bin_dir = released("0.8.0")
-    network.start()
-    for port in a.config["port"]:
-        port["encrypt"] = True
-    assert [link["port"] for link in dry_run(a)["links_down"]] == [2]
-    a.reload()
-    assert [port["port"] for port in a.ask("neighbors") if port["counters"]["times_down"]] == [2]
-
-
 def test_a_wrong_first_key_shows_during_its_trial_on_encrypted_links(network, released):
     a, b, c = network.build("ab bc")
-    a.bin_dir = released("0.9.0")
+    a.bin_dir = released("0.10.0")
     for port in b.config["port"]:
         port["encrypt"] = True
     network.start()

@@ -65,7 +65,7 @@ def test_a_link_is_gone_once_both_ends_have_removed_it(network):
 
 def test_the_failed_links_of_the_release_before_are_still_shown(network, released):
     a, b, c = network.build("ac bc")
-    a.bin_dir = b.bin_dir = released("0.9.0")
+    a.bin_dir = b.bin_dir = released("0.10.0")
     wire = Wire(a, b)
     network.start()
     wire.is_cut = True

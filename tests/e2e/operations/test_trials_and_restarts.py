@@ -464,9 +464,9 @@ def test_a_fallback_that_has_lost_its_end_is_not_obeyed(a):
     a.wait_for_log("is damaged")
 
 
-def test_an_undo_outlasts_an_upgrade_from_0_9_0_and_the_way_back(network, released):
+def test_an_undo_outlasts_an_upgrade_from_0_10_0_and_the_way_back(network, released):
     a, _ = network.build("ab")
-    for first, second in (released("0.9.0"), None), (None, released("0.9.0")):
+    for first, second in (released("0.10.0"), None), (None, released("0.10.0")):
         a.config["port"][0]["cost"] = 10
         a.bin_dir = first
         a.start()
@@ -481,12 +481,12 @@ def test_an_undo_outlasts_an_upgrade_from_0_9_0_and_the_way_back(network, releas
 
 @pytest.mark.root
 @pytest.mark.parametrize("mtu", [None, 1500, 9216])
-def test_an_undo_beside_an_igp_outlasts_an_upgrade_from_0_9_0_and_the_way_back(network, released, mtu):
+def test_an_undo_beside_an_igp_outlasts_an_upgrade_from_0_10_0_and_the_way_back(network, released, mtu):
     igp = {"protocol": "ospf", "markers": "10.255.0.0/16", "frr_sockets": str(network.folder)}
     a = network.add("a", listen="0.0.0.0:7000", prefixes=[], igp=igp,
                     access={"mtu_bytes": mtu} if mtu else {})
     host = Host(network)
-    for first, second in (released("0.9.0"), None), (None, released("0.9.0")):
+    for first, second in (released("0.10.0"), None), (None, released("0.10.0")):
         shutil.rmtree(a.state, ignore_errors=True)
         a.config["name"] = "a"
         a.bin_dir = first

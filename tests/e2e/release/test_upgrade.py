@@ -1,7 +1,6 @@
 """Upgrades from the released routers, and back: a router at a time, or by a second network."""
 import os
 import sys
-import time
 
 import pytest
 
@@ -31,9 +30,9 @@ print(sent, *(number for number in range(sent) if answers[number] != 1))
 """
 
 
-@pytest.fixture(params=["0.8.0", "0.9.0"])
-def old_bin(request, released):
-    return released(request.param)
+@pytest.fixture
+def old_bin(released):
+    return released("0.10.0")
 
 
 @pytest.fixture
@@ -105,15 +104,3 @@ def test_a_network_is_upgraded_and_rolled_back_a_router_at_a_time(network, old_b
                 network.start()
             network.dismiss_customers()
             assert os.readlink(f"/proc/{router.process.pid}/exe") == str(programs / "plantaind")
-
-
-def test_routers_of_two_wire_versions_refuse_each_other_and_say_why(network, released):
-    old_bin = released("wire-1")
-    new, old = network.build("ab")
-    new.start()
-    network.bin_dir = old_bin
-    old.start()
-    new.wait_for_log("it has wire version 1, and this router speaks version 2")
-    old.wait_for_log("it has wire version 2, and this router speaks version 1")
-    time.sleep(0.5)
-    assert [router.port(1)["status"] for router in (new, old)] == ["down", "down"]

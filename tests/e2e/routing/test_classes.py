@@ -79,7 +79,7 @@ def test_a_router_says_when_legacy_routers_leave_it_no_choice_and_an_upgrade_cur
     c.config["port"][0]["tags"] = ["satellite"]
     a.config["class"] = c.config["class"] = [NO_SATELLITE]
     if is_old:
-        b.bin_dir = released("0.8.0")
+        b.bin_dir = released("0.10.0")
     network.start()
     traffic = MarkedTraffic(a, c)
     assert traffic.ports(a, c, VOICE, at=b) == {2}
@@ -129,8 +129,7 @@ def test_the_fastest_path_follows_the_delay_of_distant_links_but_not_their_jitte
     cheap, dear = Wire(b, c, cost=10, delay=0.075), Wire(b, c, cost=90, delay=0.02)
     a.config["class"] = [FASTEST]
     if is_old:
-        b.bin_dir = released("0.8.0")
-        dear.keeps_order = True  # That release takes reordering for loss.
+        b.bin_dir = released("0.10.0")
     network.start()
     traffic = MarkedTraffic(a, c)
     wait_for(lambda: ports_of(flow(a, c)) == [1, 3] and not unmet(a), "delays to be known")

@@ -41,7 +41,7 @@ def test_a_pair_follows_reloaded_groups_that_are_flooded_by_routers_without_any(
     a, b, c, d, z = network.build("ab bz ac cz ad dz")
     a.config["port"][1]["cost"], a.config["port"][2]["cost"] = 20, 50
     if is_old:
-        b.bin_dir = c.bin_dir = d.bin_dir = released("0.8.0")
+        b.bin_dir = c.bin_dir = d.bin_dir = released("0.10.0")
     network.start()
     assert pair_of(a, z) == ("bc", [])
 

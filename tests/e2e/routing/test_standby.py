@@ -59,18 +59,12 @@ def test_reloads_and_a_stop_move_traffic_on_and_off_it_without_loss(network, bac
         wait_for_state([a, b], "in_use")
 
 
-def test_it_is_an_ordinary_link_until_the_last_router_is_upgraded(network, backup, released):
-    a, b, c = network.routers
-    c.bin_dir = released("0.8.0")
-    network.start()
-    traffic = MarkedTraffic(a, b)
-    assert traffic.ports(a, b) == traffic.ports(b, a) == {1, 2}
-    assert a.ask("status")["standby_ignored_for"] == [3]
-    a.wait_for_log("`standby` is ignored while an older release is on router 3")
-    c.stop()
-    c.bin_dir = network.bin_dir
+def test_a_router_of_the_last_release_keeps_off_it_too(network, backup, released):
+    a, b, _ = network.routers
+    b.bin_dir = released("0.10.0")
     network.start()
     wait_for_state([a, b], "idle")
+    traffic = MarkedTraffic(a, b)
     assert traffic.ports(a, b) == traffic.ports(b, a) == {2}
 
 

@@ -66,24 +66,6 @@ def test_it_is_turned_on_renewed_and_turned_off_without_loss(network):
         assert not any(router.counter("data_rejected", reason) for reason in ("unknown_key", "bad_tag"))
 
 
-def test_a_link_to_0_8_0_stays_down_and_says_why(network, released):
-    a, b, c = network.build("ab bc")
-    c.bin_dir = released("0.8.0")
-    a.config["port"][0]["encrypt"] = True
-    network.start()
-    with lossless_traffic(c, a):
-        wait_for_encryption([a, b])
-    b.config["port"][1]["encrypt"] = True
-    b.reload()
-    b.wait_for_log("that router's release cannot encrypt")
-    assert "down (cannot_encrypt)" in b.run("show", "neighbors").stdout
-    assert c.port(1)["status"] == "down"
-    c.stop()
-    c.bin_dir = network.bin_dir
-    network.start()
-    wait_for_encryption([c])
-
-
 @pytest.mark.root
 def test_tshark_shows_the_handshake_and_then_only_envelopes(network, repository):
     a, _ = network.build("ab")

@@ -46,13 +46,12 @@ class MarkedTraffic:
 
 
 class Wire(Background):
-    """Links `a` and `b`. Set `delay` and `jitter`, in seconds each way, `keeps_order` or `is_cut`."""
+    """Links `a` and `b`. Set `delay` and `jitter`, in seconds each way, or `is_cut`."""
 
     def __init__(self, a, b, cost=10, delay=0):
         network = a.network
         self.delay, self.jitter, self.is_cut = delay, 0, False
         self.waiting, self.order, self.onward = [], itertools.count(), {}
-        self.keeps_order, self.last_due = False, {}
         self.random = random.Random(1)
         self.ports = network.link(a, b, cost)
         hosts = [f"{network.subnet}.{100 + 10 * end.number + port['number']}"
@@ -70,8 +69,6 @@ class Wire(Background):
         for ready in select.select(list(self.onward), [], [], wait)[0]:
             datagram = ready.recv(65535)
             due = time.monotonic() + self.delay + self.random.uniform(0, self.jitter)
-            if self.keeps_order:
-                due = self.last_due[ready] = max(due, self.last_due.get(ready, 0))
             if not self.is_cut:
                 heapq.heappush(self.waiting, (due, next(self.order), datagram, *self.onward[ready]))
         while self.waiting and self.waiting[0][0] <= time.monotonic():

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/linkstate/goodbye.hpp"
-#include "core/wire/features.hpp"
 
 namespace plantain {
 namespace {
@@ -15,8 +14,8 @@ constexpr Duration kWorthOfHalfALink = kGrace;
 constexpr Duration kLookInterval = kGrace / 5;
 // Time to sync a full table over the slowest link.
 constexpr Duration kLongestExpectation = 120s;
-// 0.9.0 says for good that it is restarting, if none of its links can come up.
-constexpr Duration kLongestOnAnOlderRoutersWord = 10s;
+// For a router whose own advertisement has yet to come.
+constexpr Duration kLongestUnheard = 10s;
 // A router that stops cannot say whether it will start again.
 constexpr Duration kTimeToRestart = 1s;
 // Until then a router that is back may not know who is on its other links.
@@ -168,9 +167,8 @@ Duration Absentees::worth_of(const Word& word) const {
   };
   const Advert* own = database_.find({word.gate, 0});
   if (std::ranges::any_of(link_parts_of(word.voucher), says_it_comes)) return kLongestExpectation - kGrace;
-  if (own != nullptr && !says_it_comes(own)) return kWorthOfHalfALink;
-  const bool is_reliable = own != nullptr && (features_of(*own) & kEndsItsWaits) != 0;
-  return (is_reliable ? kLongestExpectation : kLongestOnAnOlderRoutersWord) - kGrace;
+  if (own == nullptr) return kLongestUnheard - kGrace;
+  return says_it_comes(own) ? kLongestExpectation - kGrace : kWorthOfHalfALink;
 }
 
 }  // namespace plantain

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <iterator>
 
-#include "core/wire/features.hpp"
-
 namespace plantain {
 namespace {
 
@@ -55,7 +53,6 @@ bool Generations::read(const Advert& part, std::vector<OwnedPrefix>& added) {
     account.checksum -= checksum_of(lost.prefix);
     held.insert(held.end(), lost);
   }
-  account.has_been_whole = account.is_whole() || (account.has_been_whole && !is_new);
   if (!held.empty() && !account.is_whole()) return is_new;
   if (!held.empty()) withdrawn_[owner].push_back(std::move(held));
   held_.erase(owner);
@@ -105,8 +102,6 @@ bool Generations::has_all(const Advert& first_part) const {
 bool Generations::has_each_part(const Advert& first_part) const {
   const Account& account = account_of(first_part.key().origin);
   if (account.is_open()) return false;
-  // 0.8.0 and 0.9.0 can name a part that they never advertise.
-  if ((features_of(first_part) & kEndsItsWaits) == 0 && account.has_been_whole) return true;
   return account.last_part >= last_part_named_by(first_part) &&
          account.parts + kLinkParts > account.last_part;
 }

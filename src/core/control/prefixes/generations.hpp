@@ -46,7 +46,6 @@ class Generations {
     std::uint16_t parts = 0;
     Sequence newest{};
     std::optional<Generation> stated;  // By the newest part.
-    bool has_been_whole = false;       // With no more parts than these.
 
     bool is_open() const { return stated && stated->is_open; }
     bool is_whole() const { return !stated || (stated->checksum == checksum && !stated->is_open); }

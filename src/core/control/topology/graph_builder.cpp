@@ -214,6 +214,7 @@ Cost GraphBuilder::price(EdgeIndex index) const {
   const bool is_dearest = std::max(near.cost, far.cost) == kMaxLinkCost;
   const LinkCondition least = is_dearest ? LinkCondition::kDrained : LinkCondition::kClean;
   const GraphShape& shape = *graph_.shape;
+  // While an older router is in the database, 0.10.0 goes by its features, and all must price links alike.
   const EdgePenalty penalty{
       .of_link = penalty_of(std::max({near.condition, far.condition, least})),
       .leaves_other_drained_router = drained_[edge.from] && shape.id_of(edge.from) != self_,

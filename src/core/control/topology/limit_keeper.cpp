@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "core/wire/features.hpp"
-
 namespace plantain {
 
 void LimitKeeper::read(const Advert& first_part) {
@@ -16,14 +14,11 @@ void LimitKeeper::read(const Advert& first_part) {
   has_news_ = true;
 }
 
-void LimitKeeper::advance(std::uint32_t features) {
-  const bool are_carried = (features & kCarriesJumbos) != 0;
-  has_news_ |= std::exchange(are_carried_, are_carried) != are_carried;
+void LimitKeeper::advance() {
   if (!std::exchange(has_news_, false)) return;
   table_ = nullptr;
   if (const std::uint16_t own = stated_by(self_); own != 0)
-    table_ = std::make_shared<PacketLimits>(
-        PacketLimits{own, are_carried ? stated_ : std::vector<std::uint16_t>{}});
+    table_ = std::make_shared<PacketLimits>(PacketLimits{own, stated_});
 }
 
 }  // namespace plantain

@@ -1,5 +1,4 @@
-// Owns the table of packet limits, which follows what every router advertises (rule P6). Any router may come
-// to lie on a packet's way, so jumbos enter only while all carry them.
+// Owns the table of packet limits, which follows what every router advertises (rule P6).
 #pragma once
 
 #include <memory>
@@ -14,8 +13,7 @@ class LimitKeeper {
   explicit LimitKeeper(RouterId self) : self_(self) {}
 
   void read(const Advert& first_part);
-  // `features` are those that all routers have.
-  void advance(std::uint32_t features);
+  void advance();
   // Null unless this router takes jumbos.
   const std::shared_ptr<const PacketLimits>& table() const { return table_; }
 
@@ -27,7 +25,6 @@ class LimitKeeper {
   RouterId self_;
   std::vector<std::uint16_t> stated_;  // By router id. 0: nothing.
   bool has_news_ = false;
-  bool are_carried_ = false;
   std::shared_ptr<const PacketLimits> table_;
 };
 

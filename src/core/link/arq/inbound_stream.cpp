@@ -10,12 +10,10 @@ void InboundStream::note_overtaken(std::uint64_t last) {
   const std::uint64_t known = std::max(arrivals_.highest(), overtaken_);
   if (last <= known) return;
   if (socket_dropped_ >= last_advance_) dropped_here_ += last - known;
-  if (!are_repairs_told_) suspected_.note_missing({known + 1, last});
   overtaken_ = last;
 }
 
 void InboundStream::note_copy(std::uint64_t counter, Transmission transmission, bool is_accepted) {
-  if (!are_repairs_told_) return suspected_.note_refused(counter);
   if (transmission == Transmission::kRepair) return needless_.note_repair(counter, is_accepted);
   needless_.note_refused_first(counter);
 }

@@ -40,8 +40,7 @@ struct Crossing {
 class InboundStream {
  public:
   // `socket_dropped` is the worker's, and outlives this: when it last read past a drop.
-  InboundStream(bool are_repairs_told, const Instant& socket_dropped)
-      : are_repairs_told_(are_repairs_told), socket_dropped_(socket_dropped) {}
+  explicit InboundStream(const Instant& socket_dropped) : socket_dropped_(socket_dropped) {}
 
   // How many datagrams this one would show to be missing.
   std::uint64_t gap_before(std::uint64_t counter) const {
@@ -95,7 +94,6 @@ class InboundStream {
   void trim() {
     arrivals_.trim();
     needless_.forget_old();
-    suspected_.forget_old();
   }
 
   bool is_latest_a_repair() const { return is_latest_a_repair_; }
@@ -109,8 +107,8 @@ class InboundStream {
     note_acknowledged();
     return {.acknowledgement = arrivals_.describe(room, now),
             .answer = std::exchange(is_polled_, false) ? std::optional(answer_) : std::nullopt,
-            .duplicates = needless_.count() + suspected_.count(),
-            .dropped_here = are_repairs_told_ ? dropped_here_ : 0};
+            .duplicates = needless_.count(),
+            .dropped_here = dropped_here_};
   }
   // For returning data. It cannot tell of gaps, so a report is still due while there are any.
   void acknowledge_in(DataPrefix& prefix, Instant now) {
@@ -131,7 +129,6 @@ class InboundStream {
     unacknowledged_ = 0;
   }
 
-  bool are_repairs_told_;
   bool is_latest_a_repair_ = false;
   const Instant& socket_dropped_;
   Arrivals arrivals_;
@@ -139,7 +136,6 @@ class InboundStream {
   Instant report_due_ = kNever;
   unsigned unacknowledged_ = 0;
   NeedlessRepairs needless_;
-  SuspectedRepairs suspected_;
   std::uint64_t overtaken_ = 0;  // The highest counter that was ever missed.
   Instant last_advance_{};       // When the stream was last known to have come so far.
   Instant last_poll_{};

@@ -3,13 +3,11 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
-#include <vector>
-
-#include "core/wire/link_report.hpp"
+#include <cstdint>
 
 namespace plantain {
 
-// For a sender whose tags say which transmission a datagram is. It counts those of which both have come.
+// Tags say which transmission a datagram is. It counts those of which both have come.
 class NeedlessRepairs {
  public:
   void note_repair(std::uint64_t counter, bool is_accepted);
@@ -29,28 +27,6 @@ class NeedlessRepairs {
 
   boost::container::flat_map<std::uint64_t, Repaired> repaired_;
   std::uint64_t forgotten_ = 0;  // Nothing up to this counts any more.
-  std::uint32_t count_ = 0;
-};
-
-// For a sender of the previous release, whose repairs look like first transmissions. It repairs only what has
-// been overtaken, so only duplicates of those count.
-class SuspectedRepairs {
- public:
-  // These have been overtaken, by data or by a poll.
-  void note_missing(CounterRange counters);
-  void note_refused(std::uint64_t counter);
-  // About once a second.
-  void forget_old();
-
-  std::uint32_t count() const { return count_; }
-
- private:
-  struct Missed : CounterRange {
-    std::uint32_t refused = 0;
-    std::uint32_t age = 0;
-  };
-
-  std::vector<Missed> missed_;  // In order.
   std::uint32_t count_ = 0;
 };
 

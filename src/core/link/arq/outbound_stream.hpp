@@ -102,9 +102,6 @@ class OutboundStream {
 
   // The stream bytes of the datagram that was lost most often, if any was lost twice.
   Bytes& specimen() { return specimen_; }
-  // These two are of what the neighbour has yet to reach. What awaits repair it has already passed.
-  Instant oldest_unread() const { return datagrams_unread() > 0 ? buffer_[examined_ + 1].begun : kNever; }
-  std::size_t datagrams_unread() const { return buffer_.end() - examined_ - 1; }
   bool has_unresolved() const { return unresolved_ < next_queued_; }
 
   void take_back_queued(Instant now);
