@@ -9,7 +9,7 @@ pytestmark = pytest.mark.root
 __all__ = ["borders"]
 
 
-def test_a_border_that_is_upgraded_from_the_last_release_gives_its_upstream_nothing_in_between(borders, released):
+def test_a_border_that_is_upgraded_gives_its_upstream_nothing_in_between(borders, released):
     south = borders.routers["south"]
     borders.add_prefixes("north", *INTERNET)
     enter_at_south(borders)
