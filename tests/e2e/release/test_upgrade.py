@@ -103,4 +103,4 @@ def test_a_network_is_upgraded_and_rolled_back_a_router_at_a_time(network, old_b
                 router.bin_dir = programs
                 network.start()
             network.dismiss_customers()
-            assert os.readlink(f"/proc/{router.process.pid}/exe") == str(programs / "plantaind")
+            assert os.path.samefile(f"/proc/{router.process.pid}/exe", programs / "plantaind")
