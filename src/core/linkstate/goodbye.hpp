@@ -1,18 +1,31 @@
 #pragma once
 
 #include "core/linkstate/database.hpp"
+#include "core/wire/down_links.hpp"
 
 namespace plantain {
 
-// Whether `part`, with its router's others in the database, is what a router advertises last when it stops:
-// no link, and none coming up.
-inline bool is_goodbye(const Advert& part, const Database& database) {
+// What a router's parts for links say of it.
+enum class Presence : std::uint8_t {
+  kLinked,   // It lists a link, or one is coming up.
+  kShutOut,  // It runs, and has only links that are down.
+  kStopped,  // What a router advertises last.
+};
+
+// By `part`, and its router's others in the database.
+inline Presence presence_of(const Advert& part, const Database& database) {
+  Presence presence = Presence::kStopped;
   for (std::uint16_t number = 0; number < kLinkParts; ++number) {
     const Advert* each = number == part.key().part ? &part : database.find({part.key().origin, number});
-    if (each != nullptr && (!each->lists_nothing() || !each->item(AdvertItem::kRestarting).empty()))
-      return false;
+    if (each == nullptr) continue;
+    if (!each->lists_nothing() || !each->item(AdvertItem::kRestarting).empty()) return Presence::kLinked;
+    if (!each->item(kDownLinksItem).empty()) presence = Presence::kShutOut;
   }
-  return true;
+  return presence;
+}
+
+inline bool is_goodbye(const Advert& part, const Database& database) {
+  return presence_of(part, database) == Presence::kStopped;
 }
 
 // The routers that a part with links says are restarting (rule R15).

@@ -20,6 +20,8 @@ constexpr std::uint64_t kLeapOfRestart = 1U << 19U;
 constexpr Duration kRestartMemory = 3s;
 // It may start again at once (rule R15). Others wait as long again.
 constexpr Duration kWordForAStoppedNeighbor = 500ms;
+// A link that has carried no data so far may begin to.
+constexpr Duration kWaitForLateData = 500ms;
 
 bool has_left(const Adjacency& port) {
   if (port.status() != LinkStatus::kDown) return false;
@@ -331,6 +333,10 @@ LinkState::News LinkState::advance(Instant now) {
     unsettled += port->is_up_ahead_of_prefixes() || port->is_coming_up() || has_just_stopped(*port, now);
     unsettled += has_lived_before_ && is_coming_back(*port, settings().id, database());
   }
+  if (!context_.has_joined && is_shut_out(now) != is_shut_out_) {
+    is_shut_out_ = !is_shut_out_;
+    context_.ports_changed = true;
+  }
   if (std::exchange(unsettled_links_, unsettled) != unsettled || context_.ports_changed) describe_links(now);
   if (now >= next_slice_ && has_slices()) {
     originator_.lay_out_some_prefixes();
@@ -395,6 +401,20 @@ bool LinkState::has_just_stopped(const Adjacency& port, Instant now) const {
   return last != nullptr && is_goodbye(*last, database());
 }
 
+// Rule R15. Counting from the start keeps a long link's handshake from adding to the wait.
+bool LinkState::is_shut_out(Instant now) const {
+  bool is_blocked = false;
+  bool is_late = now >= started_ + settings().timers.dead + kWaitForLateData;
+  for (const auto& [number, port] : ports_) {
+    if (port->is_coming_up()) return false;
+    if (port->status() != LinkStatus::kSyncing) continue;
+    is_blocked = true;
+    is_late |=
+        port->report().neighbor_status >= LinkStatus::kUp;  // Others then wait on that neighbour's word.
+  }
+  return is_blocked && is_late;
+}
+
 void LinkState::describe_links(Instant now) {
   const auto any_port = [this](const auto& is_so) {
     return std::ranges::any_of(ports_, [&](const auto& entry) { return is_so(*entry.second); });
@@ -425,10 +445,7 @@ void LinkState::describe_links(Instant now) {
   const auto is_returning_link = [](const Adjacency& port) {
     return port.is_coming_up() && port.knew_an_earlier_life();
   };
-  const bool is_shut_out =
-      any_port([](const Adjacency& port) { return port.status() == LinkStatus::kSyncing; }) &&
-      !any_port([](const Adjacency& port) { return port.is_coming_up(); });
-  if ((!context_.has_joined && links.empty() && !is_shut_out) || any_port(is_returning_link))
+  if ((!context_.has_joined && links.empty() && !is_shut_out_) || any_port(is_returning_link))
     restarting.push_back({.far_end = {settings().id}});
   originator_.set_returning(has_lived_before_ && any_port([this](const Adjacency& port) {
                               return !long_up_.contains(port.settings().number);

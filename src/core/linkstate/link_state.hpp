@@ -95,6 +95,7 @@ class LinkState {
   void schedule_beat(bool on_beat, Instant now);
   bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }
   bool has_just_stopped(const Adjacency& port, Instant now) const;
+  bool is_shut_out(Instant now) const;
   void describe_links(Instant now);
   void note_table_size(const Advert& first_part);
   void apply_port_settings(Instant now);
@@ -107,6 +108,7 @@ class LinkState {
   absl::btree_set<PortNumber> in_service_;  // Advertised, or restarting since they were.
   absl::btree_set<PortNumber> long_up_;     // At some time in this life.
   bool has_lived_before_;
+  bool is_shut_out_ = false;  // It has started, and its only sessions carry no data.
   absl::btree_set<PortNumber> short_links_;
   Instant next_measuring_{};
   std::size_t unsettled_links_ = 0;  // Coming up, or up ahead of the prefixes.

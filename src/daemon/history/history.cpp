@@ -71,7 +71,7 @@ void History::read(const Advert& advert, const Database& database, const Graph& 
   if (advert.is_retired())
     return held->is_retired() ? void() : add(RouterNews{key.origin, Kind::kRetired}, now);
   if (key.origin != self_ && advert.lists_nothing() && !held->lists_nothing() &&
-      advert.item(kDownLinksItem).empty() && is_goodbye(advert, database)) {
+      is_goodbye(advert, database)) {
     // One that was cut off and has lost its ports says the same, but no link is in use, and it lifts no
     // drain.
     const std::optional<AdvertLink> link = first_link_in_use(*held, database);

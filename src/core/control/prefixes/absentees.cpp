@@ -30,13 +30,19 @@ void Absentees::read(const Advert& part, Instant now) {
     part.origin_is_returning() ? void(returning_.insert(part.key().origin))
                                : void(returning_.erase(part.key().origin));
   if (part.key().origin == self_) own_links_changed_ = now;
+  if (const Advert* first = database_.find({part.key().origin, 0})) note_presence(*first);
+  if (shut_out_.contains(part.key().origin)) next_look_ = now;
+}
+
+void Absentees::note_presence(const Advert& first_part) {
+  const RouterId router = first_part.key().origin;
+  const Presence presence = presence_of(first_part, database_);
   // A goodbye comes before its neighbours' word.
-  const Advert* first = database_.find({part.key().origin, 0});
-  if (first != nullptr && is_goodbye(*first, database_)) {
-    stopping_.insert(part.key().origin);
-  } else {
-    stopping_.erase(part.key().origin);
-  }
+  presence == Presence::kStopped ? void(stopping_.insert(router)) : void(stopping_.erase(router));
+  const bool was_starting = starting_.erase(router) > 0;
+  if (std::ranges::count(restarting_in(first_part), router) > 0) starting_.insert(router);
+  if (presence != Presence::kShutOut) shut_out_.erase(router);
+  if (presence == Presence::kShutOut && was_starting) shut_out_.insert(router);
 }
 
 void Absentees::follow(const std::shared_ptr<const RouteTable>& routes, Instant now) {
@@ -59,7 +65,13 @@ void Absentees::follow(const std::shared_ptr<const RouteTable>& routes, Instant 
   for (auto entry = expected_.begin(); entry != expected_.end();) {
     auto& [router, word] = *entry;
     if (word.former_routes && can_reach(word.gate) && !can_reach(router)) hand_on(router, word, now);
-    if (looks && !can_reach(word.gate) && still_stands(word)) word.until = std::max(word.until, now + kGrace);
+    if (looks && !can_reach(word.gate)) {
+      if (still_stands(word)) {
+        word.until = std::max(word.until, now + kGrace);
+      } else if (shut_out_.contains(word.gate)) {
+        word.until = now;  // It has waited for better news itself.
+      }
+    }
     const bool is_over = can_reach(router) || now >= word.until;
     if (is_over) changed_.push_back(router);
     is_expected_[raw(router)] = !is_over;

@@ -52,6 +52,7 @@ class Absentees {
   };
 
   void expect(RouterId router, const Word& word);
+  void note_presence(const Advert& first_part);
   void expect_those_cut_off(const std::shared_ptr<const RouteTable>& former_routes, Instant now);
   void hand_on(RouterId router, Word& word, Instant now) const;
   std::vector<const Advert*> link_parts_of(RouterId router) const;
@@ -63,6 +64,8 @@ class Absentees {
   const Database& database_;
   std::shared_ptr<const RouteTable> routes_ = std::make_shared<RouteTable>();
   absl::btree_map<RouterId, Word> restarting_;
+  absl::btree_set<RouterId> starting_;  // By their own word.
+  absl::btree_set<RouterId> shut_out_;  // They were starting, and have given up.
   absl::btree_set<RouterId> stopping_;
   absl::btree_set<RouterId> returning_;
   Instant started_ = kNever;
