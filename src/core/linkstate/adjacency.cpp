@@ -304,7 +304,9 @@ void Adjacency::set_carrier(bool present, Instant now) {
 void Adjacency::hear_verdict(const LinkVerdict& verdict, Instant now) {
   if (!session_ || verdict.epoch != session_->channel.session()->epoch) return;
   const bool was_silent = standing_.liveness() >= Liveness::kSilent || status() == LinkStatus::kSuspect;
+  const bool was_withdrawn = standing_.is_withdrawn();
   standing_.hear(verdict, now);
+  context_.ports_changed |= standing_.is_withdrawn() != was_withdrawn;
   session_->findings.hear(verdict, now);
   if (was_silent && standing_.liveness() == Liveness::kAlive) session_->flooder.resend_unacknowledged();
 }
@@ -327,8 +329,8 @@ bool Adjacency::is_suspect(Instant now) {
   const bool is_known = back && back->condition == LinkCondition::kSuspect;
   session_->findings.note_far_alarm(is_known && context_.trust.has_seen_stalls(now),
                                     now + context_.settings.timers.suspect);
-  const bool becomes_so =
-      now >= end_of_hesitation() || (!is_known && context_.trust.believes(context_.settings.id, link, now));
+  const bool becomes_so = standing_.is_withdrawn() || now >= end_of_hesitation() ||
+                          (!is_known && context_.trust.believes(context_.settings.id, link, now));
   session_->proof = becomes_so ? proof : FailureProof::kNone;
   return becomes_so;
 }
@@ -723,7 +725,7 @@ LinkTerms Adjacency::terms() const {
 }
 
 std::optional<AdvertLink> Adjacency::advertised() const {
-  if (status() < LinkStatus::kUp) return std::nullopt;
+  if (status() < LinkStatus::kUp || standing_.is_withdrawn()) return std::nullopt;
   LinkCondition condition = settings().drained ? LinkCondition::kDrained : LinkCondition::kClean;
   // There is one condition for a link, so either end's drain shows as one more degree of loss.
   const bool is_drained = settings().drained || session_->neighbor.drained;

@@ -2,6 +2,7 @@
 // L5). Its penalties, for failures and for relapses, outlive a session.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "common/base/decaying_penalty.hpp"
@@ -26,6 +27,7 @@ class LinkStanding {
   Liveness liveness() const { return liveness_; }
   unsigned loss_grade() const { return loss_grade_; }
   HealthReason reason() const { return reason_; }
+  bool is_withdrawn() const { return std::ranges::any_of(verdicts_, &LinkVerdict::is_withdrawn); }
   // kNever while the link is not silent.
   Instant silent_since() const { return silent_since_; }
   // For longer than a false alarm lasts.

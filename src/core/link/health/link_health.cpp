@@ -37,6 +37,7 @@ bool LinkHealth::weigh(const HealthEvidence& evidence) {
   next.reason = step.reason;
   next.liveness = liveness_of(step.health);
   next.was_cut = evidence.was_cut;
+  next.is_withdrawn = evidence.is_withdrawn;
   next.loss_grade = evidence.is_class_shut_out ? kWorstLossGrade : evidence.loss_grade;
   PLANTAIN_INVARIANT(next.liveness != Liveness::kAlive ||
                      (next.health == Health::kLossy) == (next.loss_grade > 0));

@@ -13,6 +13,7 @@ namespace plantain {
 struct HealthEvidence {
   Liveness liveness = Liveness::kUnproven;
   bool was_cut = false;
+  bool is_withdrawn = false;
   bool do_other_lanes_pass = false;
   bool is_class_shut_out = false;
   unsigned loss_grade = 0;

@@ -136,6 +136,7 @@ void LinkMonitor::review(unsigned workers, Instant now) {
 HealthEvidence LinkMonitor::evidence(Instant now) const {
   return {.liveness = liveness(now),
           .was_cut = was_cut_,
+          .is_withdrawn = is_proven_ && now >= silence.withdrawn_at(),
           .do_other_lanes_pass = silence.do_other_lanes_pass(),
           .is_class_shut_out = classes_.is_any_shut_out(),
           .loss_grade = loss_.grade,
@@ -168,7 +169,8 @@ Instant LinkMonitor::in_question_at(Instant now) const {
 
 Instant LinkMonitor::next_change(Instant now) const {
   Instant next = kNever;
-  for (const Instant change : {silence.quiet_at(), silence.suspect_at(), silence.dead_at()}) {
+  for (const Instant change :
+       {silence.quiet_at(), silence.suspect_at(), silence.withdrawn_at(), silence.dead_at()}) {
     if (change > now) next = std::min(next, change);
   }
   return next;

@@ -76,9 +76,16 @@ Instant SilenceWatch::suspect_at() const {
   const Instant due_by_link = std::max(link_.heard, unanswered_[kWitnesses - 1] + link_.round_trip);
   const Instant latest =
       after_silence(kWitnesses - 1, link_.is_strained ? 4 * limits_.dead : limits_.dead * 3 / 2);
-  return std::max({after_silence(kWitnesses - 1, patience),
-                   std::min(after_hold(due_by_link) + patience, latest),
-                   std::min(earliest_suspect_, after_silence(kWitnesses - 1, limits_.dead))});
+  const Instant excused =
+      std::max({after_silence(kWitnesses - 1, patience), std::min(after_hold(due_by_link) + patience, latest),
+                std::min(earliest_suspect_, after_silence(kWitnesses - 1, limits_.dead))});
+  return std::min(excused, withdrawn_at());
+}
+
+// At the default of 800 ms that leaves 400 ms of promise 3's 2 s for the news, even on the longest link.
+Instant SilenceWatch::withdrawn_at() const {
+  if (unanswered_.size() < kWitnesses) return kNever;
+  return std::max(unanswered_[kWitnesses - 1] + 2 * limits_.dead, heard_ + limits_.dead);
 }
 
 // An operator who allows a longer silence than the default allows it before any inquiry too.

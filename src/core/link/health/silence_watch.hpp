@@ -67,6 +67,8 @@ class SilenceWatch {
   Instant quiet_at() const { return after_silence(0, quiet_time()); }
   Instant suspect_at() const;
   Instant dead_at() const;
+  // From when no excuse keeps customers' packets on the link, though one may keep its session.
+  Instant withdrawn_at() const;
   // From when a silence is worth an inquiry, which is cheap enough to need none of the learnt patience.
   Instant in_question_at() const;
   bool is_prompt() const { return heard_ >= prompt_since_ + kReviewInterval; }
