@@ -11,9 +11,9 @@ Putting the demand in Noise's prologue would not help, since the deceived end ru
 
 An independent model-run test of the first fix found that an end with a long `dead_ms` repeated a refused confirm for 6.8 s. An unconfirmed session now waits 2 s and a round trip at most.
 
-## Still open: a hello that is held for under 2.8 s
+## A hello that is held for under 2.8 s
 
-`Encryption.StillSendsAPlainSummaryForARecentHelloFromBeforeTheDemand` shows it, and that the link meanwhile is neither up nor said to be encrypted. Whoever holds the hello could have had the same summary by letting it through at once. Two cures were built, and are in `experiments/held-hello/`:
+It still drew a summary in plain text. Whoever holds the hello could have had the same summary by letting it through at once. Two cures were built, and are in `experiments/held-hello/`:
 
 | Cure | Why not |
 | --- | --- |
@@ -21,3 +21,9 @@ An independent model-run test of the first fix found that an end with a long `de
 | `wait.patch`: that end sends no summary until it has heard the neighbour. | Every plain session opens later. On a link of 300 ms, the ends had routes after 1,862 ms in place of 1,548, at worst of ten. That leaves routers further away too little of their 2 s. The patch also stops waiting too soon, at the first note. |
 
 No cure by waiting can work. Whatever word the deceived end waits for, its neighbour may send just before the setting changes, and the same hands may hold that. Only hiding every session's first datagrams would do, which is the first cure.
+
+**Fix.** A third form of that cure veils only the items, and keeps each one's header and size. The datagram is signed as before, so a monitor that knows nothing of veils still checks its tag and status, and skips the items.
+It costs no time and no bytes. It lasts until the neighbour sends more than a note in plain text: lifting it at any control datagram would let an encrypted summary draw plain advertisements while notes are dropped.
+Monitors miss a session's first summary unless they unveil it, which took the wire checker 12 lines. A router of 0.10.0 neither veils nor is sent veiled items.
+
+**Tests.** `Encryption.ARecentHelloFromBeforeTheDemandDrawsNoReadableSummary` and `NorAnyAdvertisementThoughLaterNotesAreDropped`.

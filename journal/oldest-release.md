@@ -14,7 +14,8 @@ and guessing which duplicates were repairs. The tests built three old releases f
 | By the digest in its hello, which 0.10.0 added | Chosen. |
 
 0.10.0 leaves the digest out while its database is empty, which is so if a hello reaches it before its first turn. Only an answer can be that early, so an answer with no digest is dropped without blame, and the offer that follows decides.
-An end that waits for a roaming neighbour never offers, so there the answer decides. This release states 1 for an empty database.
+An end that waits for a roaming neighbour never offers, so there the answer decides.
+This release is known by a capability of its own. At first it stated a digest of 1 for an empty database. Those 8 bytes shifted the simulator's timing, and in `Balancing.CapacitiesNeedNotBeConfigured` a sound link ended as shrunk.
 
 ## An old router elsewhere
 

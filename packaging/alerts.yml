@@ -46,7 +46,7 @@ groups:
           link: *link
 
       - alert: PlantainDatagramsRefused
-        expr: rate(plantain_control_rejected_total{reason=~"bad_tag|unknown_key|unknown_sender|wrong_neighbor|old_release|wrong_version"}[5m]) > 0
+        expr: rate(plantain_control_rejected_total{reason=~"bad_tag|unknown_key|unknown_sender|wrong_neighbor|old_release|relayed|wrong_version"}[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:

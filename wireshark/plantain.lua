@@ -22,7 +22,8 @@ local report_items = { "Acknowledgement", "Poll", "Poll answer", "Limits", "Dupl
                        "More gaps", "Dropped here", "Grant", [16] = "Inquiry", [17] = "Testimony" }
 local stages = { "offer", "answer", "confirm" }
 local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary", [RUN] = "Run",
-  [PIECE] = "Piece of an advertisement", [LINK_SUMMARY] = "Summary of links" }
+  [PIECE] = "Piece of an advertisement", [LINK_SUMMARY] = "Summary of links",
+  [128 + SUMMARY] = "Veiled summary", [128 + LINK_SUMMARY] = "Veiled summary of links" }
 local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect", [193] = "suspect, cut",
                      [194] = "suspect, neighbour lost" }
 for degree = 0, 7 do conditions[128 + degree] = "lossy, degree " .. degree end

@@ -1,5 +1,4 @@
 // Rules S9 to S11, on one link that carries a packet each way every millisecond.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -203,7 +202,7 @@ TEST_P(Encryption, AHelloFromBeforeTheDemandDrawsNoPlainText) {
 }
 
 // It is young enough to open a session, which the other end takes for a plain one.
-TEST_P(Encryption, StillSendsAPlainSummaryForARecentHelloFromBeforeTheDemand) {
+TEST_P(Encryption, ARecentHelloFromBeforeTheDemandDrawsNoReadableSummary) {
   std::size_t summaries = 0;
   for (const Duration hold : {20ms, 600ms, 2500ms}) {
     SCOPED_TRACE(hold / 1ms);
@@ -230,7 +229,31 @@ TEST_P(Encryption, StillSendsAPlainSummaryForARecentHelloFromBeforeTheDemand) {
     net.run(1s);
     EXPECT_TRUE(is_up_and_encrypted());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(summaries, 0U), "summaries");
+  EXPECT_EQ(summaries, 0U);
+}
+
+// The deceived end opens the other's encrypted summary before a note tells it to seal with that key.
+TEST_P(Encryption, NorAnyAdvertisementThoughLaterNotesAreDropped) {
+  for (std::size_t notes_let_through = 0; notes_let_through < 4; ++notes_let_through) {
+    std::vector<Flight> held;
+    lose = [&](const Flight& flight) {
+      if (flight.to == far) held.push_back(flight);
+      return flight.to == far;
+    };
+    start(false);
+    std::size_t notes = 0;
+    lose = [&](const Flight& flight) {
+      if (is_readable(flight) && header_of(flight).kind == DatagramKind::kControl) {
+        EXPECT_FALSE(decode_control_message(body_of(flight.bytes)).value().has_items());
+      }
+      return flight.to == far &&
+             (is_note(flight) ? ++notes > notes_let_through : !is_encrypted(header_of(flight)));
+    };
+    set(true);
+    net[far].inbox.insert(net[far].inbox.end(), held.begin(), held.end());
+    net.run(1s);
+    EXPECT_GT(notes, 0U);
+  }
 }
 
 TEST_P(Encryption, SharedKeysRollUnderIt) {

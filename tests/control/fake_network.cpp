@@ -71,7 +71,9 @@ FakeNetwork::FakeNetwork(std::size_t count, const std::vector<std::pair<std::siz
   }
 }
 
-Endpoint FakeNetwork::address_of(std::size_t index) { return {{}, static_cast<std::uint16_t>(index)}; }
+Endpoint FakeNetwork::address_of(std::size_t index) {
+  return {{IpFamily::kV4, {192, 0, 2, static_cast<std::uint8_t>(index)}}, static_cast<std::uint16_t>(index)};
+}
 
 void FakeNetwork::start(std::size_t index, SequenceHints hints) {
   Router& router = routers_[index];
@@ -117,7 +119,8 @@ void FakeNetwork::step(Router& router) {
     } else if (flight.channel == Channel::kData) {
       router.links->receive(flight.bytes, 0, [](ByteView, const Crossing&) {});
     } else {
-      router.plane->receive(flight.bytes, flight.source.value_or(address_of(flight.from)), now_);
+      router.plane->receive(flight.bytes, flight.source.value_or(address_of(flight.from)), now_,
+                            address_of(router.index).address);
     }
   }
   if (now_ >= router.plane->next_look()) {

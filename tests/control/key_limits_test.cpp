@@ -1,5 +1,4 @@
 // How long keys last, and what a stranger can still do without one.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/fake_network.hpp"
@@ -59,25 +58,27 @@ TEST(Keys, AreWipedWhenTheyGo) {
 }
 
 // Each port has the address of a router that is absent, and whoever holds both passes their datagrams on.
-TEST(Keys, StillLetAStrangerJoinPortsThatNameNoNeighbor) {
-  for (const bool names_neighbor : {true, false}) {
-    FakeNetwork net(4, {{0, 2}, {1, 3}});
-    if (names_neighbor) net[0].settings.ports[0].neighbor_id = net[2].settings.id;
-    net.lose = [&](const Flight& flight) {
-      Flight relayed = flight;
-      relayed.to = 1 - flight.from;
-      relayed.from = relayed.to + 2;
-      net[relayed.to].inbox.push_back(relayed);
-      return true;
-    };
-    net.start(0);
-    net.start(1);
-    net.run(2s);
-    const LinkStatus status = net[0].status(1);
-    if (names_neighbor) {
-      EXPECT_EQ(status, LinkStatus::kDown);
-    } else {
-      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, LinkStatus::kDown), "status");
+TEST(Keys, LetNoStrangerJoinPortsThatNameNoNeighbor) {
+  for (const Channel channel : {Channel::kControl, Channel::kBeat, Channel::kData}) {
+    for (const RouterId named : {RouterId::kNone, RouterId{3}, RouterId{2}}) {
+      SCOPED_TRACE(testing::Message() << "channel " << int{raw(channel)} << ", naming " << raw(named));
+      FakeNetwork net(4, {{0, 2}, {1, 3}});
+      net[0].settings.ports[0].neighbor_id = named;
+      const bool is_meant = named == net[1].settings.id;
+      net.lose = [&](const Flight& flight) {
+        Flight relayed = flight;
+        relayed.to = 1 - flight.from;
+        relayed.from = relayed.to + 2;
+        if (!is_meant && read_header(flight.bytes).value().kind == DatagramKind::kHello)
+          relayed.channel = channel;
+        net[relayed.to].inbox.push_back(relayed);
+        return true;
+      };
+      net.start(0);
+      net.start(1);
+      net.run(2s);
+      for (const std::size_t end : {0, 1})
+        EXPECT_EQ(net[end].status(1), is_meant ? LinkStatus::kUp : LinkStatus::kDown);
     }
   }
 }

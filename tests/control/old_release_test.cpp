@@ -6,6 +6,11 @@
 namespace plantain {
 namespace {
 
+void make_old(Hello& hello) {
+  hello.sender.capabilities = kBaseCapabilities;
+  hello.database_digest = 0;
+}
+
 struct OldRelease : testing::Test {
   // Those that router 1 sends.
   void alter_hellos(const std::function<void(Hello&)>& alter) {
@@ -28,7 +33,7 @@ struct OldRelease : testing::Test {
 };
 
 TEST_F(OldRelease, IsKnownByItsLackOfADigest) {
-  alter_hellos([](Hello& hello) { hello.database_digest = 0; });
+  alter_hellos([](Hello& hello) { make_old(hello); });
   expect_refusal();
 }
 
@@ -39,13 +44,13 @@ TEST_F(OldRelease, IsKnownByItsLackOfACapability) {
 
 TEST_F(OldRelease, IsKnownByItsAnswerToARoamingEnd) {
   net[1].settings.ports[0].roams = true;
-  alter_hellos([](Hello& hello) { hello.database_digest = 0; });
+  alter_hellos([](Hello& hello) { make_old(hello); });
   expect_refusal();
 }
 
 TEST_F(OldRelease, IsNotInferredFromTheAnswerOfARouterThatHasJustStarted) {
   alter_hellos([](Hello& hello) {
-    if (hello.stage == HelloStage::kAnswer) hello.database_digest = 0;
+    if (hello.stage == HelloStage::kAnswer) make_old(hello);
   });
   net.start_all();
   net.run(200ms);

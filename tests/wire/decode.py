@@ -8,13 +8,14 @@ from dataclasses import dataclass, field
 
 import xxhash
 from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from link_reports import has_poll, refusals
 from truth import endpoint
 from witness import LAYOUT, WITNESS_PORT, Witness
 
-VERSION, ADVERT = 2, 1
+VERSION, ADVERT, VEILED = 2, 1, 128
 HELLO, CONTROL, BEAT, REPORT, DATA, LANES = 1, 2, 3, 32, 64, 16
 IP_PACKET, PROBE, ANSWER, DETOURED_REPORT = range(4)
 ENVELOPE, TAG, STATUS, DIGEST_AT, PREFIX, RECORD_HEADER = 16, 16, 26, 18, 14, 14
@@ -141,6 +142,19 @@ def session_context(key_id, sender, receiver):
     return b"plantain session" + struct.pack("<BHBQHBQ", key_id, *sender, *receiver)
 
 
+def unveiled(session_key, counter, body):
+    """The items of a control datagram's body."""
+    key = hashlib.blake2b(b"plantain veil", key=session_key, digest_size=32).digest()
+    plain = Cipher(algorithms.ChaCha20(key, struct.pack("<8xQ", counter)), None).decryptor().update(body)
+    items, at = bytearray(body), STATUS
+    while at < len(body):
+        kind, size = struct.unpack_from("<BH", body, at)
+        if kind & VEILED:
+            items[at], items[at + 3:at + 3 + size] = kind - VEILED, plain[at + 3:at + 3 + size]
+        at += 3 + size
+    return bytes(items[STATUS:])
+
+
 def nonce_of(datagram, is_repair=False):
     return datagram[1:2] + bytes([is_repair, 0, 0]) + datagram[8:ENVELOPE]
 
@@ -158,6 +172,7 @@ class Direction:
     pieces: dict = field(default_factory=lambda: defaultdict(dict))
     status: tuple = ()
     summarised: set = field(default_factory=set)  # the bounds of its summaries' pieces
+    keys: dict = field(default_factory=dict)  # of the ciphers
 
     def stream(self, kind):
         return self.session, self.end, kind
@@ -211,7 +226,7 @@ class Decoder:
         overtaken = counter < direction.highest[kind]
         direction.highest[kind] = max(counter, direction.highest[kind])
         if kind == CONTROL:
-            self._items(time, direction, body[STATUS:])
+            self._items(time, direction, unveiled(direction.keys[key_id], counter, body))
         elif kind >= DATA:
             self._stream((time, direction, counter, overtaken), kind, body)
         elif kind >= REPORT:
@@ -264,9 +279,11 @@ class Decoder:
         for sender, receiver in ((near, far), (far, near)):
             candidates = self._directions[receiver[:2], receiver[2] & 0xFFFFFFFF]
             if (sender, receiver) not in candidates:
-                ciphers = {key_id: AESGCM(blake2b(key, session_context(key_id, sender, receiver)))
-                           for key_id, key in self.network.secrets.items()}
-                candidates[sender, receiver] = Direction(sender[:2], receiver[:2], own ^ echoed, ciphers)
+                keys = {key_id: blake2b(key, session_context(key_id, sender, receiver))
+                        for key_id, key in self.network.secrets.items()}
+                ciphers = {key_id: AESGCM(key) for key_id, key in keys.items()}
+                candidates[sender, receiver] = Direction(sender[:2], receiver[:2], own ^ echoed, ciphers,
+                                                         keys=keys)
 
     def direction_of(self, far, datagram):
         """That whose key gives the datagram's tag, if any."""

@@ -194,8 +194,9 @@ ControlPlane::ControlPlane(RouterSettings settings, PathSettings paths, Sequence
 
 ControlPlane::~ControlPlane() = default;
 
-void ControlPlane::receive(ByteView datagram, const Endpoint& sender, Instant now) {
-  parts_->link_state.receive(datagram, sender, now);
+void ControlPlane::receive(ByteView datagram, const Endpoint& sender, Instant now,
+                           const std::optional<IpAddress>& reached) {
+  parts_->link_state.receive(datagram, sender, now, reached);
 }
 
 void ControlPlane::receive_pulse(ByteView datagram, const Endpoint& sender, Instant arrived, Instant now) {

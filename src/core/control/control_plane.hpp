@@ -38,7 +38,9 @@ class ControlPlane {
 
   // A datagram from the control or the beat socket. Only the control socket needs to wake the caller,
   // but both must be read empty before an advance() at or after next_beat().
-  void receive(ByteView datagram, const Endpoint& sender, Instant now);
+  // `reached` is the address at which it arrived. Without it a relay cannot be noticed (rule S1).
+  void receive(ByteView datagram, const Endpoint& sender, Instant now,
+               const std::optional<IpAddress>& reached = {});
   // What came to the data port for this thread. That must be read before an advance() at or after
   // next_look().
   void receive_pulse(ByteView datagram, const Endpoint& sender, Instant arrived, Instant now);

@@ -31,7 +31,13 @@ constexpr Duration kShowDigestInterval = 1s;
 Adjacency::Adjacency(PortContext& context, const PortSettings& settings, Instant now)
     : context_(context), report_{.settings = settings, .since = now} {}
 
-std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endpoint& sender, Instant now) {
+std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endpoint& sender, Instant now,
+                                                  const std::optional<IpAddress>& reached) {
+  // Rule S1. Neither end names the other, and it was meant for whoever has some other address.
+  if (settings().goes_by_address() && hello.sent_to && reached && hello.sent_to != reached) {
+    if (!session_) report_.cause = LinkCause::kRelayed;
+    return Rejection::kRelayed;
+  }
   // A neighbour back from a pause answers the offers that waited for it, oldest first (rule S7).
   if (session_ && hello.stage != HelloStage::kOffer &&
       hello.sender.nonce == session_->channel.remote().nonce &&
@@ -55,7 +61,7 @@ std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endp
 
 void Adjacency::send_hello(const Hello& hello, std::optional<Endpoint> to) {
   Hello whole = hello;
-  whole.database_digest = std::max<std::uint64_t>(context_.database.digest(), 1);  // An empty one's is 0.
+  whole.database_digest = context_.database.digest();
   send(Channel::kControl, encode_hello(whole, keys_.front()), to);
 }
 
@@ -90,6 +96,7 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
               Whereabouts(sender, settings().roams, std::exchange(sightings_, {})),
               Flooder(timers.beat, outcome.round_trip), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
+  if (hello.stage == HelloStage::kAnswer) session_->channel.veil();
   session_->show_digest_at = now + kShowDigestInterval;
   if (outcome.early_keys) session_->agreement.begin_with(*outcome.early_keys);
   session_->channel.use(session_->agreement.ciphers(now));

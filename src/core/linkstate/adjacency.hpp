@@ -48,7 +48,9 @@ class Adjacency {
  public:
   Adjacency(PortContext& context, const PortSettings& settings, Instant now);
 
-  std::optional<Rejection> receive_hello(const Hello& hello, const Endpoint& sender, Instant now);
+  // `reached` is the address of this router's at which it arrived, if that is known.
+  std::optional<Rejection> receive_hello(const Hello& hello, const Endpoint& sender, Instant now,
+                                         const std::optional<IpAddress>& reached = {});
   std::optional<Rejection> receive_sealed(const DatagramHeader& header, ByteView datagram,
                                           const Endpoint& sender, Instant now);
   // `source` sent it, and is null for the router's own.

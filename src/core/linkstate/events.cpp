@@ -24,7 +24,8 @@ std::string_view to_string(LinkCause cause) {
                               "shrunk",
                               "old_release",
                               "no_keys",
-                              "neighbor_gave_up"};
+                              "neighbor_gave_up",
+                              "relayed"};
   return kNames.at(raw(cause));
 }
 
@@ -37,8 +38,8 @@ std::string_view to_string(HealthReason reason) {
 
 std::string_view to_string(Rejection rejection) {
   constexpr std::array<std::string_view, kRejectionCount> kNames{
-      "malformed",     "wrong_version", "unknown_sender", "unknown_key",    "bad_tag",
-      "stale_session", "replay",        "unproven_offer", "wrong_neighbor", "old_release"};
+      "malformed", "wrong_version",  "unknown_sender", "unknown_key", "bad_tag", "stale_session",
+      "replay",    "unproven_offer", "wrong_neighbor", "old_release", "relayed"};
   return kNames.at(raw(rejection));
 }
 

@@ -30,6 +30,7 @@ enum class LinkCause : std::uint8_t {
   kOldRelease,
   kNoKeys,
   kNeighborGaveUp,  // It left since it did not hear this router.
+  kRelayed,
 };
 
 enum class Rejection : std::uint8_t {
@@ -43,8 +44,9 @@ enum class Rejection : std::uint8_t {
   kUnprovenOffer,  // Answered, since a new offer and a recorded one look alike.
   kWrongNeighbor,
   kOldRelease,
+  kRelayed,
 };
-inline constexpr std::size_t kRejectionCount = 10;
+inline constexpr std::size_t kRejectionCount = 11;
 
 // Lower-case words joined by underscores, fit for JSON keys and metric labels.
 std::string_view to_string(LinkStatus status);

@@ -29,7 +29,8 @@ Hello Handshake::make(HelloStage stage, const Hello& echoed, Instant now) const 
           .echoed_nonce = echoed.sender.nonce,
           .mtu = port_.mtu,
           .stamp = stamp_of(now),
-          .echoed_stamp = echoed.stamp};
+          .echoed_stamp = echoed.stamp,
+          .sent_to = port_.goes_by_address() ? std::optional(port_.neighbor_address.address) : std::nullopt};
 }
 
 Hello Handshake::reply_to(const Hello& hello, HelloStage stage, Instant now) {

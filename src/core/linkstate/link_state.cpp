@@ -62,23 +62,27 @@ Adjacency* LinkState::find_port(PortNumber number) const {
   return found == ports_.end() ? nullptr : found->second.get();
 }
 
-void LinkState::receive(ByteView datagram, const Endpoint& sender, Instant now) {
-  if (const auto rejection = dispatch(datagram, sender, now)) {
+void LinkState::receive(ByteView datagram, const Endpoint& sender, Instant now,
+                        const std::optional<IpAddress>& reached) {
+  if (const auto rejection = dispatch(datagram, sender, now, reached)) {
     context_.shell.report(
         DatagramRejected{*rejection, sender, datagram.empty() ? std::uint8_t{0} : datagram[0]});
   }
 }
 
 void LinkState::receive_pulse(ByteView datagram, const Endpoint& sender, Instant arrived, Instant now) {
+  if (const auto header = read_header(datagram); header && header->kind == DatagramKind::kHello)
+    return context_.shell.report(DatagramRejected{Rejection::kMalformed, sender, header->version});
   context_.pulse_arrived = std::min(arrived, now);
   receive(datagram, sender, now);
 }
 
-std::optional<Rejection> LinkState::dispatch(ByteView datagram, const Endpoint& sender, Instant now) {
+std::optional<Rejection> LinkState::dispatch(ByteView datagram, const Endpoint& sender, Instant now,
+                                             const std::optional<IpAddress>& reached) {
   const auto header = read_header(datagram);
   if (!header) return Rejection::kMalformed;
   if (header->version != kWireVersion) return Rejection::kWrongVersion;
-  if (header->kind == DatagramKind::kHello) return dispatch_hello(*header, datagram, sender, now);
+  if (header->kind == DatagramKind::kHello) return dispatch_hello(*header, datagram, sender, now, reached);
   if (!SecureChannel::carries(header->kind)) return Rejection::kMalformed;
 
   Adjacency* port = find_port(header->to_port);
@@ -89,7 +93,8 @@ std::optional<Rejection> LinkState::dispatch(ByteView datagram, const Endpoint& 
 }
 
 std::optional<Rejection> LinkState::dispatch_hello(const DatagramHeader& header, ByteView datagram,
-                                                   const Endpoint& sender, Instant now) {
+                                                   const Endpoint& sender, Instant now,
+                                                   const std::optional<IpAddress>& reached) {
   const auto hello = decode_hello(datagram);
   if (!hello) return Rejection::kMalformed;
   // Before the tag, which costs most.
@@ -100,7 +105,7 @@ std::optional<Rejection> LinkState::dispatch_hello(const DatagramHeader& header,
   if (key == nullptr || !port->settings().accepts(header.key)) return Rejection::kUnknownKey;
   if (!verify_hello(datagram, *key)) return Rejection::kBadTag;
   if (hello->sender.port != port->settings().neighbor_port) return Rejection::kUnknownSender;
-  return port->receive_hello(*hello, sender, now);
+  return port->receive_hello(*hello, sender, now, reached);
 }
 
 void LinkState::take_received(Adjacency& from) {

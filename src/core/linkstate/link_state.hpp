@@ -27,7 +27,8 @@ class LinkState {
 
   LinkState(RouterSettings settings, SequenceHints hints, LinkStateShell& shell, Instant now);
 
-  void receive(ByteView datagram, const Endpoint& sender, Instant now);
+  void receive(ByteView datagram, const Endpoint& sender, Instant now,
+               const std::optional<IpAddress>& reached = {});
   void receive_pulse(ByteView datagram, const Endpoint& sender, Instant arrived, Instant now);
   void look_for_pulses(Instant now);
   void set_carrier(PortNumber port, bool present, Instant now);
@@ -76,9 +77,11 @@ class LinkState {
   bool has_duplicate_id(Instant now) const;
 
  private:
-  std::optional<Rejection> dispatch(ByteView datagram, const Endpoint& sender, Instant now);
+  std::optional<Rejection> dispatch(ByteView datagram, const Endpoint& sender, Instant now,
+                                    const std::optional<IpAddress>& reached);
   std::optional<Rejection> dispatch_hello(const DatagramHeader& header, ByteView datagram,
-                                          const Endpoint& sender, Instant now);
+                                          const Endpoint& sender, Instant now,
+                                          const std::optional<IpAddress>& reached);
   void take_received(Adjacency& from);
   void note_no_news(AdvertKey key, AdvertVersion version, Adjacency& from) const;
   void store(const Advert& advert, const Adjacency* from);

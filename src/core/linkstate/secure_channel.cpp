@@ -1,6 +1,9 @@
 #include "core/linkstate/secure_channel.hpp"
 
+#include <algorithm>
 #include <utility>
+
+#include "core/wire/veil.hpp"
 
 namespace plantain {
 namespace {
@@ -60,6 +63,8 @@ void SecureChannel::renew_session() {
 
 std::uint64_t SecureChannel::seal(DatagramKind kind, Bytes& datagram) {
   const std::uint64_t counter = ++counters_of(kind).sent;
+  if (is_veiled_ && !ciphers_.sealing && kind == DatagramKind::kControl)
+    veil_items(MutableByteView(datagram).subspan(kHeaderSize), signing_.key, counter);
   datagram.resize(datagram.size() + kTagSize);
   (kind == DatagramKind::kKeyNote && note_keys_ ? *note_keys_ : keys_).seal(kind, counter, datagram);
   return counter;
@@ -80,7 +85,14 @@ SecureChannel::Opened SecureChannel::open(const DatagramHeader& header, ByteView
   if (opened.drop != DatagramDrop::kNone) return {Rejection::kBadTag};
   if (!counters_of(header.kind).received.accept(opened.counter))
     return {Rejection::kReplay, opened.counter, opened.body};
-  return {.counter = opened.counter, .body = opened.body};
+  if (is_encrypted(header) || header.kind == DatagramKind::kKeyNote)
+    return {.counter = opened.counter, .body = opened.body};
+  is_veiled_ = false;
+  if (header.kind != DatagramKind::kControl || !has_veiled_items(opened.body))
+    return {.counter = opened.counter, .body = opened.body};
+  opened_.assign(opened.body.begin(), opened.body.end());
+  unveil_items(opened_, std::ranges::find(verifying_, header.key, &NumberedKey::id)->key, opened.counter);
+  return {.counter = opened.counter, .body = opened_};
 }
 
 }  // namespace plantain

@@ -28,6 +28,10 @@ class SecureChannel {
   // `link` has all but the sessions and keys filled in.
   SecureChannel(LinkSession link, SessionEnd local, SessionEnd remote, std::span<const SharedKey> keys);
 
+  // Rule S9. The neighbour may have come to demand encryption since its hello. So items that would be plain
+  // are veiled, until one of its datagrams shows that it has opened a plain session too.
+  void veil() { is_veiled_ = (session_->capabilities & kReadsVeiled) != 0; }
+
   // Counters and replay windows carry on through both, so nothing is lost (rule S4).
   void roll_keys(std::span<const SharedKey> keys);
   // These two return whether that changed the session.
@@ -63,6 +67,7 @@ class SecureChannel {
   std::shared_ptr<const LinkSession> session_;
   LinkKeys keys_;
   std::optional<LinkKeys> note_keys_;  // While those are only signed.
+  bool is_veiled_ = false;
   Bytes opened_;
   std::array<Counters, raw(kLastKind) - raw(kFirstKind) + 1> counters_;
 };

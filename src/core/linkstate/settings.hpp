@@ -45,6 +45,10 @@ struct PortSettings {
 
   std::string neighbor_text() const { return roams ? kAnyAddress : to_string(neighbor_address); }
   bool admits(RouterId router) const { return neighbor_id == RouterId::kNone || neighbor_id == router; }
+  // Only its address tells the neighbour from any other router, and a stranger may come to hold that.
+  bool goes_by_address() const {
+    return neighbor_id == RouterId::kNone && !roams && !is_loopback(neighbor_address.address);
+  }
   bool accepts(KeyId key) const { return key_ids.empty() || std::ranges::count(key_ids, key) > 0; }
   bool operator==(const PortSettings&) const = default;
 };

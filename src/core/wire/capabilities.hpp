@@ -8,7 +8,10 @@ namespace plantain {
 // Bits 0, 1 and 4 to 13. Every neighbour has them, so nothing here asks. But 0.10.0 does, so they are sent.
 inline constexpr std::uint64_t kBaseCapabilities = 0x3ff3;
 
+// It reads veiled items (rule S9).
+inline constexpr std::uint64_t kReadsVeiled = 1 << 20;
+
 // Of this release.
-inline constexpr std::uint64_t kCapabilities = kBaseCapabilities;
+inline constexpr std::uint64_t kCapabilities = kBaseCapabilities | kReadsVeiled;
 
 }  // namespace plantain

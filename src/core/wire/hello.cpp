@@ -20,6 +20,12 @@ constexpr std::uint8_t kDemandsEncryption = 1;
 constexpr std::uint8_t kWantsLocators = 2;
 constexpr std::uint8_t kDigestFollows = 4;
 constexpr std::uint8_t kPublicKeyFollows = 8;
+constexpr std::uint8_t kIpv4AddressFollows = 16;
+constexpr std::uint8_t kIpv6AddressFollows = 32;
+
+std::uint8_t flag_of(IpFamily family) {
+  return family == IpFamily::kV4 ? kIpv4AddressFollows : kIpv6AddressFollows;
+}
 
 // Hellos come before any session, so their tag must need no nonce.
 std::array<std::uint8_t, kTagSize> keyed_hash(ByteView message, const SharedKey& key) {
@@ -41,13 +47,14 @@ Bytes encode_hello(const Hello& hello, const SharedKey& key) {
   append(datagram, DatagramHeader{.kind = DatagramKind::kHello, .key = key.id, .to_port = hello.to_port},
          hello.stage, hello.sender.port, hello.sender.router, hello.sender.nonce, hello.echoed_nonce,
          hello.mtu, hello.sender.capabilities, hello.stamp, hello.echoed_stamp);
-  const std::uint8_t flags = (hello.sender.demands_encryption ? kDemandsEncryption : 0) |
-                             (hello.sender.wants_locators ? kWantsLocators : 0) |
-                             (hello.database_digest != 0 ? kDigestFollows : 0) |
-                             (hello.public_key ? kPublicKeyFollows : 0);
+  const std::uint8_t flags =
+      (hello.sender.demands_encryption ? kDemandsEncryption : 0) |
+      (hello.sender.wants_locators ? kWantsLocators : 0) | (hello.database_digest != 0 ? kDigestFollows : 0) |
+      (hello.public_key ? kPublicKeyFollows : 0) | (hello.sent_to ? flag_of(hello.sent_to->family) : 0);
   if (flags != 0) append(datagram, kFlagsFollow, flags);
   if (hello.database_digest != 0) append(datagram, hello.database_digest);
   if (hello.public_key) append(datagram, *hello.public_key);
+  if (hello.sent_to) append_bytes(datagram, ByteView(hello.sent_to->bytes).first(hello.sent_to->bits() / 8));
   append(datagram, keyed_hash(datagram, key));
   return datagram;
 }
@@ -77,6 +84,11 @@ std::optional<Hello> decode_hello(ByteView datagram) {
   hello.sender.wants_locators = (flags & kWantsLocators) != 0;
   if ((flags & kDigestFollows) != 0) hello.database_digest = reader.read<std::uint64_t>();
   if ((flags & kPublicKeyFollows) != 0) hello.public_key = reader.read<PublicKey>();
+  if ((flags & (kIpv4AddressFollows | kIpv6AddressFollows)) != 0) {
+    IpAddress address{(flags & kIpv4AddressFollows) != 0 ? IpFamily::kV4 : IpFamily::kV6};
+    std::ranges::copy(reader.take(address.bits() / 8), address.bytes.begin());
+    hello.sent_to = address;
+  }
   if (hello.stage < HelloStage::kOffer || hello.stage > HelloStage::kConfirm ||
       hello.sender.router == RouterId::kNone || hello.mtu < kMinMtu) {
     return std::nullopt;

@@ -7,6 +7,7 @@
 
 #include "common/base/bytes.hpp"
 #include "common/base/ids.hpp"
+#include "common/base/ip.hpp"
 #include "core/wire/authenticator.hpp"
 #include "core/wire/capabilities.hpp"
 
@@ -52,11 +53,14 @@ struct Hello {
   // The sender's, or 0. By it, routers that lack the link's key know a hello of their own network.
   std::uint64_t database_digest = 0;
   std::optional<PublicKey> public_key;  // For early keys (rule S9).
+  std::optional<IpAddress> sent_to;     // By a port that knows its neighbour only by that (rule S1).
 };
 
 // 0.9.0 has every capability of 0.10.0, but states no digest.
 constexpr bool is_from_old_release(const Hello& hello) {
-  return hello.database_digest == 0 || (hello.sender.capabilities & kBaseCapabilities) != kBaseCapabilities;
+  const std::uint64_t stated = hello.sender.capabilities;
+  return (stated & kBaseCapabilities) != kBaseCapabilities ||
+         (stated == kBaseCapabilities && hello.database_digest == 0);
 }
 
 inline constexpr std::uint16_t kMinMtu = 1280;

@@ -60,7 +60,8 @@ UdpSocket first_to_share(const Endpoint& local, UdpOptions options) {
 }
 
 ControlPort::ControlPort(const Endpoint& local)
-    : for_neighbors(first_to_share(local)), for_strangers(local, {.share_port = true}) {}
+    : for_neighbors(first_to_share(local, {.read_destination = true})),
+      for_strangers(local, {.share_port = true, .read_destination = true}) {}
 
 // If this fails, some neighbours count as strangers, whose datagrams are read too.
 void ControlPort::set_neighbors(std::span<const IpAddress> addresses) {

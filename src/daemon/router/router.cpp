@@ -191,17 +191,17 @@ void Router::watch_workers() {
 }
 
 void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
-  const auto receive = [this](ByteView datagram, const Endpoint& sender) {
-    plane_.receive(datagram, sender, now_);
+  const auto receive = [this](const ReceivedMessage& message) {
+    plane_.receive(message.bytes, message.sender, now_, message.destination);
   };
   if ((ready & kControlSocket) || (at_beat && now_ - plane_.next_beat() > kLateTurn)) {
-    sockets_.read(Channel::kControl, receive);
+    sockets_.read_messages(Channel::kControl, Origin::kNeighbor, receive);
   }
   if (now_ >= plane_.next_look() || (at_beat && sockets_.has_roaming_neighbor())) read_pulses();
   if (at_beat || (ready & kBeatSocket)) read_beats(at_beat);
   if (ready & kStrangers) {
     for (const Channel channel : {Channel::kControl, Channel::kBeat})
-      sockets_.read(channel, receive, Origin::kStranger);
+      sockets_.read_messages(channel, Origin::kStranger, receive);
   }
   pace_strangers(ready & kStrangers);
 }
@@ -232,10 +232,10 @@ void Router::pace_strangers(bool were_read) {
 
 // Beats can wait for the next beat, but junk that waited with them would fill the socket and shut them out.
 void Router::read_beats(bool at_beat) {
-  sockets_.read(Channel::kBeat, [this](ByteView datagram, const Endpoint& sender) {
+  sockets_.read_messages(Channel::kBeat, Origin::kNeighbor, [this](const ReceivedMessage& message) {
     refused_ = false;
-    plane_.receive(datagram, sender, now_);
-    if (refused_) junk_bytes_ += datagram.size() + kSocketBytesPerDatagram;
+    plane_.receive(message.bytes, message.sender, now_, message.destination);
+    if (refused_) junk_bytes_ += message.bytes.size() + kSocketBytesPerDatagram;
   });
   if (!at_beat) return;
   if (std::exchange(junk_bytes_, 0) >= kMuchJunk) junk_until_ = now_ + kJunkMemory;

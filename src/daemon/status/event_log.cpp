@@ -58,6 +58,9 @@ std::string explain(const DatagramRejected& rejection) {
       return "it is from another router than the port's `neighbor_id`";
     case Rejection::kOldRelease:
       return "that router runs a release older than 0.10.0, so the link stays down; upgrade it";
+    case Rejection::kRelayed:
+      return "it was sent to another address than it reached; if a relay or a NAT is meant to lie between "
+             "the two routers, give either port a `neighbor_id`";
   }
   return {};
 }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <utility>
 
 #include "runtime/base/socket_address.hpp"
@@ -52,6 +53,11 @@ void read_control(msghdr& header, ReceivedMessage& message) {
       message.arrival = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
     } else if (part->cmsg_level == SOL_SOCKET && part->cmsg_type == SO_RXQ_OVFL) {
       message.drops_before = load<std::uint32_t>(CMSG_DATA(part));
+    } else if ((part->cmsg_level == SOL_IP && part->cmsg_type == IP_ORIGDSTADDR) ||
+               (part->cmsg_level == SOL_IPV6 && part->cmsg_type == IPV6_ORIGDSTADDR)) {
+      SocketAddress address{};
+      std::memcpy(&address, CMSG_DATA(part), std::min(part->cmsg_len - CMSG_LEN(0), sizeof address));
+      message.destination = to_endpoint(address).address;
     }
   }
 }
@@ -92,6 +98,10 @@ UdpSocket::UdpSocket(const Endpoint& local, UdpOptions options)
   if (options.read_tos) {
     if (serves(local.address, IpFamily::kV4)) set_option(descriptor(), SOL_IP, IP_RECVTOS, 1);
     if (serves(local.address, IpFamily::kV6)) set_option(descriptor(), SOL_IPV6, IPV6_RECVTCLASS, 1);
+  }
+  if (options.read_destination) {
+    if (serves(local.address, IpFamily::kV4)) set_option(descriptor(), SOL_IP, IP_RECVORIGDSTADDR, 1);
+    if (serves(local.address, IpFamily::kV6)) set_option(descriptor(), SOL_IPV6, IPV6_RECVORIGDSTADDR, 1);
   }
   const SocketAddress address = to_socket_address(local);
   const std::string failure = "cannot listen on UDP " + to_string(local);

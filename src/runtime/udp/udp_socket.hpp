@@ -26,15 +26,17 @@ struct UdpOptions {
   bool share_port = false;  // SO_REUSEPORT.
   bool stamp_arrivals = false;
   bool count_drops = false;  // SO_RXQ_OVFL.
+  bool read_destination = false;
 };
 
 struct ReceivedMessage {
   MutableByteView bytes;
   std::size_t segment_size = 0;  // Of each datagram in `bytes`, but the last may be shorter.
   Endpoint sender;
-  std::chrono::nanoseconds arrival{};  // With stamp_arrivals: by the kernel's wall clock.
-  std::uint8_t tos = 0;                // With read_tos.
-  std::uint32_t drops_before = 0;      // With count_drops: all that its socket had dropped when it came.
+  std::chrono::nanoseconds arrival{};    // With stamp_arrivals: by the kernel's wall clock.
+  std::uint8_t tos = 0;                  // With read_tos.
+  std::uint32_t drops_before = 0;        // With count_drops: all that its socket had dropped when it came.
+  std::optional<IpAddress> destination;  // With read_destination.
 };
 
 struct Received {
