@@ -8,6 +8,7 @@ Series with the same `events` checksum played the same events. The last line of 
 import argparse
 import json
 import math
+import shutil
 import statistics
 import subprocess
 import sys
@@ -37,9 +38,10 @@ class Series:
 
 LINK_KINDS = ("link_down", "link_cut", "cost")
 ROUTER_KINDS = ("crash", "pause", "stop")
-# Isolated changes are held for 1.33 s: until a paused router's queue is too late to count as delivered, a
-# cut link is withdrawn and a stopping router has drained.
-ISOLATED_BATCH = 4
+# Every change lasts over 2 s: a quicker repair would deliver packets that wait on a failed link, and so hide
+# their loss. Isolated changes come three a second.
+HOLD_S = [2.2, 3]
+ISOLATED_BATCH = 7
 SERIES = {
     # Each of the first six has at least 300 events of each kind. A cost's undoing is a cost change too.
     "links": Series(("link_down", "link_cut", "link_down", "link_cut", "cost"), 3, True, 4, 132),
@@ -77,13 +79,14 @@ QUIET_TAIL_S = 6.5  # Long enough for every promise to be judged.
 
 def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str:
     timers = "\n".join(options.timer)
-    isolation = f"isolated = true\nbatch = {ISOLATED_BATCH}" if series.isolated else ""
+    holding = f"isolated = true\nbatch = {ISOLATED_BATCH}" if series.isolated else f"hold_s = {HOLD_S}"
     link_changes = f"""
         [[churn]]
         from = {LEAD_IN_S}
         to = {LEAD_IN_S + series.seconds}
         kinds = {json.dumps(LINK_KINDS)}
         per_second = {series.link_changes_per_second}
+        hold_s = {HOLD_S}
         probed_only = {json.dumps(series.probed_only)}
     """
     return f"""
@@ -103,18 +106,17 @@ def scenario_text(series: Series, seed: int, options: argparse.Namespace) -> str
         to = {LEAD_IN_S + series.seconds}
         kinds = {json.dumps(series.kinds)}
         per_second = {series.per_second}
-        {isolation}
+        {holding}
         probed_only = {json.dumps(series.probed_only)}
     """ + (link_changes if series.link_changes_per_second else "")
 
 
-def commands_for(scenario: Path, report: Path, traces: Path,
-                 options: argparse.Namespace) -> list[list[str | Path]]:
-    play = [options.bin / "plantain", *(["sim"] if options.simulate else ["lab", "run"]), scenario,
-            *(["--fast-reroute"] if options.fast_reroute else [])]
-    if options.judge:
-        return [[*play, "--out", traces], [options.judge / "plantain", "check", traces, "--report", report]]
-    return [[*play, "--report", report]]
+def lab_with(routers: Path, lab: Path, folder: Path) -> Path:
+    """The lab starts the routers that lie beside it."""
+    folder.mkdir()
+    for program in (lab / "plantain", *lab.glob("cold_start_bench"), routers / "plantaind-lab"):
+        shutil.copy(program, folder)
+    return folder
 
 
 def run_once(name: str, series: Series, seed: int, options: argparse.Namespace) -> None:
@@ -124,15 +126,16 @@ def run_once(name: str, series: Series, seed: int, options: argparse.Namespace) 
     if series.only_start:
         report.write_bytes(subprocess.check_output([options.bin / "cold_start_bench", scenario]))
         return
-    with tempfile.TemporaryDirectory() as scratch:
-        runs = [subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-                for command in commands_for(scenario, report, Path(scratch) / "run", options)]
+    run = subprocess.run([options.bin / "plantain", *(["sim"] if options.simulate else ["lab", "run"]),
+                          scenario, "--report", report, *(["--fast-reroute"] if options.fast_reroute else []),
+                          *(["--out", options.traces / report.stem] if options.traces else [])],
+                         stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if not report.exists():
-        sys.exit("".join(run.stdout for run in runs))
+        sys.exit(run.stdout)
     found = json.loads(report.read_text())
     offences = [f"{promise}: {texts[0].splitlines()[0]}" for promise, texts in found["offences"].items()]
     remark = "; ".join(found["problems"][:1] + offences)[:LONGEST_REMARK]
-    print(f"{name}, seed {seed}: exit {runs[-1].returncode} {remark}", flush=True)
+    print(f"{name}, seed {seed}: exit {run.returncode} {remark}", flush=True)
 
 
 def run_series(name: str, series: Series, options: argparse.Namespace) -> list[Report]:
@@ -157,18 +160,24 @@ def spread_text(values: list[float]) -> str:
 
 def print_outages(reports: list[Report]) -> dict[str, float]:
     events = [event for report in reports for event in report["events"] if event["outage_ms"] is not None]
-    print("kind events disruption(p50/p99/worst) outage lost/event lossless p99(legacy/upgraded/connected)")
+    print("kind events disruption(p50/p99/worst) by-count outage lost/event lossless",
+          "p99(legacy/upgraded/connected)")
     results = {}
     for kind in sorted({event["do"] for event in events}):
         of_kind = [event for event in events if event["do"] == kind]
         disruptions, outages = values_of(of_kind, "disruption_ms"), values_of(of_kind, "outage_ms")
         lost = values_of(of_kind, "lost")
-        print(kind, len(of_kind), spread_text(disruptions), spread_text(outages),
+        print(kind, len(of_kind), spread_text(disruptions),
+              spread_text(values_of(of_kind, "disruption_ms_by_count")), spread_text(outages),
               f"{statistics.mean(lost):.1f} {lost.count(0) / len(lost):.0%}",
               "/".join(f"{percentile(values_of(of_kind, key), 0.99):.0f}" for key in SUBSETS))
         results[f"{kind}_p99_ms"] = round(percentile(outages, 0.99), 1)
         if disruptions:
             results[f"{kind}_disruption_p99_ms"] = round(percentile(disruptions, 0.99), 1)
+    if shams := [report["disruption_ms"]["sham"] for report in reports if "sham" in report["disruption_ms"]]:
+        print("sham", sum(values_of(shams, "events")), "in each run:",
+              *(f"{sham['p50']:.0f}/{sham['p99']:.0f}/{sham['max']:.0f}" for sham in shams))
+        results["sham_disruption_p99_ms"] = round(max(values_of(shams, "p99")), 1)
     return results
 
 
@@ -256,13 +265,17 @@ def parse_options(scratch: Path) -> argparse.Namespace:
     parser.add_argument("--timer", action="append", default=[], help="such as suspect_ms=200")
     parser.add_argument("--bin", type=Path, default=ROOT / "build/bin", help="where the programs are")
     parser.add_argument("--reports", type=Path, default=scratch, help="keep and pool the reports here")
+    parser.add_argument("--traces", type=Path, help="keep each run's folder here")
     mode = parser.add_mutually_exclusive_group()
-    mode.add_argument("--judge", type=Path, metavar="BIN_DIR", help="judge the runs with these programs")
+    mode.add_argument("--routers", type=Path, metavar="BIN_DIR",
+                      help="take the routers from here, and only the lab and its meter from --bin")
     mode.add_argument("--simulate", action="store_true", help="play in the simulator")
     parser.add_argument("--jobs", type=int, default=1, help="simulations side by side")
     options = parser.parse_args()
     if options.jobs > 1 and not options.simulate:
         parser.error("--jobs needs --simulate: real runs would disturb each other")
+    if options.routers:
+        options.bin = lab_with(options.routers, options.bin, scratch / "bin")
     if options.simulate:
         options.series = [name for name in options.series if not SERIES[name].only_start]
     return options

@@ -7,69 +7,32 @@ first and last traced packet that an end took back from the link.
 import argparse
 import json
 import math
-from collections import Counter
 from itertools import product
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
-# The layouts of src/lab/trace/records.hpp and trace_log.hpp.
-LOG_START = np.dtype([("identity", "V16"), ("flushed", "u8"), ("total", "u8")])
-BUFFER_END = 32 * 1024
-CONTROL = np.dtype({"names": ["time", "sequence", "origin", "part", "kind", "port", "from", "to"],
-                    "formats": ["i8", "u8", "u2", "u2", "u1", "u1", "u1", "u1"],
-                    "offsets": [0, 8, 20, 22, 24, 25, 26, 27], "itemsize": 32})
-VISIT = np.dtype([("packet", "u8"), ("time", "u4"), ("in", "u1"), ("out", "u1"), ("drop", "u1"),
-                  ("flags", "u1")])
-LINK_CHANGED, ADVERT_STORED = 1, 2
-UP = 2
-TAKEN_BACK = 0x80
-STAMPED_IN, STAMPED_OUT = 1, 4
+from traces import ADVERT_STORED, LINK_CHANGED, TAKEN_BACK, UP, VISIT, Array, Traces, visits_in
+
 HORIZON_MS = 400
 STAGES = ("alarm", "half_know", "all_know", "first_back", "last_back", "disruption", "lost")
 
 
-def records_of(path: Path) -> bytes:
-    whole = path.read_bytes()
-    start = np.frombuffer(whole, LOG_START, 1)[0]
-    buffered = whole[LOG_START.itemsize:BUFFER_END][:start["total"] - start["flushed"]]
-    return whole[BUFFER_END:][:start["flushed"]] + buffered
-
-
 def taken_back_in(log: bytes) -> bytes:
-    found, at = [], 0
-    while at < len(log):
-        end = at + VISIT.itemsize
-        if log[end - 2] & TAKEN_BACK:
-            found.append(log[at:end])
-        has_path_id = log[end - 1] & (STAMPED_IN | STAMPED_OUT) == STAMPED_OUT
-        at = end + (2 + int.from_bytes(log[end:end + 2], "little") if has_path_id else 0)
-    return b"".join(found)
+    return b"".join(visit for visit in visits_in(log) if visit[-2] & TAKEN_BACK)
 
 
-class Run:
+class Run(Traces):
     def __init__(self, folder: Path) -> None:
-        self.logs = folder / "logs"
-        self.zero_ns = json.loads((folder / "host.json").read_bytes())["zero_ns"]
-        topology = json.loads((folder / "topology.json").read_bytes())
-        ids = {router["name"]: number for number, router in enumerate(topology["routers"], 1)}
-        self.control = {each: np.frombuffer(self.read("control", each), CONTROL) for each in ids.values()}
-        self.ends: dict[str, list[tuple[int, int]]] = {}
-        ports: Counter[str] = Counter()
-        for link in topology["links"]:
-            ports.update(names := (link["a"], link["b"]))
-            self.ends.setdefault(" - ".join(names), [(ids[name], ports[name]) for name in names])
-
-    def read(self, kind: str, router: int) -> bytes:
-        return b"".join(map(records_of, self.logs.glob(f"{kind}-{router}-*")))
+        super().__init__(folder)
+        self.control_logs = [self.control(router) for router in range(len(self.names))]
 
     def stages(self, event: dict[str, Any]) -> list[float]:
         began_ns = self.zero_ns + round(event["at"] * 1e9)
 
-        def since(router: int, kind: int, from_ns: int) -> NDArray[Any]:
-            log = self.control[router]
+        def since(router: int, kind: int, from_ns: int) -> Array:
+            log = self.control_logs[router]
             is_timely = (log["time"] >= from_ns) & (log["time"] < began_ns + HORIZON_MS * 1e6)
             return np.asarray(log[is_timely & (log["kind"] == kind)])
 
@@ -86,9 +49,9 @@ class Run:
         heard: dict[int, float] = {}
         for raised_ns, origin in alarms:
             own = since(origin, ADVERT_STORED, raised_ns)
-            for advert, router in product(own[own["origin"] == origin][:1], self.control):
+            for advert, router in product(own[own["origin"] == origin + 1][:1], range(len(self.names))):
                 log = since(router, ADVERT_STORED, raised_ns)
-                is_same_part = (log["origin"] == origin) & (log["part"] == advert["part"])
+                is_same_part = (log["origin"] == origin + 1) & (log["part"] == advert["part"])
                 for time in log["time"][is_same_part & (log["sequence"] >= advert["sequence"])]:
                     heard[router] = min(heard.get(router, math.inf), (time - began_ns) / 1e6)
         known = list(heard.values()) or [math.nan]

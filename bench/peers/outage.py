@@ -1,4 +1,7 @@
-"""Turns the probes' fates into an outage and a disruption per event, by the lab's definition."""
+"""Turns the probes' fates into an outage and a disruption per event, as the lab's `outage_ms` does.
+
+Its disruption is cruder than the lab's: it spans every late packet until the next event.
+"""
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass

@@ -30,6 +30,30 @@ TEST_F(Recovery, AllowsAnyLossForTwoSecondsAfterAChange) {
   EXPECT_NEAR(report.until_delivering().value_or(0s) / 1.0ms, 1987.5, 2.5);
 }
 
+TEST_F(Recovery, GivesNoTimeToDeliveryIfLossesGoOnToTheEnd) {
+  add_event(1s, EventKind::kLinkCut, "bd");
+  for (const Duration between_losses : {5ms, 900ms}) {
+    script = [=](const PacketPlan&, Duration sent) {
+      return sent % between_losses < 5ms ? kIntoBd : along("acd");
+    };
+    const Report report = check();
+    EXPECT_EQ(report.until_delivering(), std::nullopt);
+    EXPECT_THAT(summary_text(report), HasSubstr("99.9% delivery never"));
+  }
+  between(1s, 5s, kIntoBd);
+  EXPECT_NEAR(check().until_delivering().value_or(0s) / 1.0ms, 3997.5, 2.5);
+}
+
+TEST_F(Recovery, LossThatTheScenarioAllowsStillCountsAgainstTheTimeToDelivery) {
+  scenario.capacity = {.load = 0.5, .room = false};
+  add_event(1s, EventKind::kCost, "ac").cost = 2;
+  load_link("bd", 0s, 8s, 1, 10);
+  between(0s, 8s, kIntoBd);
+  const Report report = check();
+  EXPECT_EQ(report[Promise::kRecovery].violations, 0);
+  EXPECT_EQ(report.never_delivering(), 1);
+}
+
 TEST_F(Recovery, AllowsNoLossBelowAThousandPackets) {
   add_event(2s, EventKind::kLinkCut, "bd");
   between(4s, 4005ms, {.route = "ac", .drop = PacketDrop::kNoRoute});

@@ -79,6 +79,9 @@ TEST(ScenarioFile, AMistakeIsNamedWithItsLine) {
       {"events = [{ at = 1, do = 'stall', router = 'a', ms = 201 }]", "200"},
       {"events = [{ at = 1, do = 'shrink' }]", "shrink"},
       {"churn = [{ per_second = 1, kinds = ['stall'], stall_ms = [30, 20] }]", "[shortest, longest]"},
+      {"churn = [{ per_second = 1, kinds = ['cost'], hold_s = [3, 2] }]", "[shortest, longest]"},
+      {"churn = [{ per_second = 1, kinds = ['cost'], hold_s = 3, isolated = true }]", "batch / per_second"},
+      {"churn = [{ per_second = 1, kinds = ['cost'], hold_s = 3, to = 2 }]", "so long"},
       {"traffic = { weights = [1, 2] }", "2 weights for 4 routers"},
       {"traffic = { weights = [1, 0, 0, 0] }", "no pair any traffic"},
       {"traffic = { demands = [[0, 1, 5]], pairs = [['b', 'a']] }", "no pair any traffic"},
@@ -88,6 +91,19 @@ TEST(ScenarioFile, AMistakeIsNamedWithItsLine) {
   for (const auto& mistake : cases) {
     EXPECT_THAT(refusal_of([&] { load_on_square(mistake.first); }),
                 AllOf(HasSubstr("s.toml:3"), HasSubstr(mistake.second)));
+  }
+}
+
+TEST(ScenarioFile, ChurnHoldsEachChangeForTheTimeGiven) {
+  const Scenario scenario =
+      load_on_square("churn = [{ per_second = 1, kinds = ['link_cut'], hold_s = [2.2, 3] }]");
+  ASSERT_GT(scenario.events.size(), 40);
+  std::map<LinkIndex, Duration> cut_at;
+  for (const Event& event : scenario.events) {
+    Duration& at = cut_at[event.link.value().link];
+    if (event.kind == EventKind::kLinkCut) at = event.at;
+    const Duration held = event.at - at;
+    EXPECT_TRUE(event.kind == EventKind::kLinkCut || (held >= 2200ms && held <= 3s)) << held / 1ms;
   }
 }
 

@@ -5,16 +5,27 @@
 namespace plantain {
 namespace {
 
-constexpr Duration kLateBy = 10ms;
 // A path that a flow leaves sooner was a detour, and neither its old path nor its new one.
 constexpr Duration kShortestStay = 250ms;
-// With less traffic than this, a path's median could be that of packets that were held up.
+// With less traffic than this, a path's median could be that of packets that were held up. So it may exceed
+// the pair's only by what routers that forward in rounds can add.
 constexpr Duration kTrafficToKnowAPath = 1s;
+constexpr Duration kMostForgiven = 25ms;
+constexpr std::size_t kFewestForAMedian = 16;
 
-Duration median(std::vector<Duration>& values) {
+Duration median(std::span<const Duration> given) {
+  std::vector values(given.begin(), given.end());
   const auto middle = values.begin() + std::ssize(values) / 2;
   std::nth_element(values.begin(), middle, values.end());
   return *middle;
+}
+
+// `extras` are in order of sending. An outage holds up the first packets of a new path, and not the last.
+Duration usual_extra(std::span<const Duration> extras, Duration interval, Duration of_pair) {
+  if (std::ssize(extras) * interval >= kTrafficToKnowAPath) return median(extras);
+  if (extras.size() < kFewestForAMedian) return of_pair;
+  const Duration settled = median(extras.last(std::max(extras.size() / 4, kFewestForAMedian)));
+  return std::min({median(extras), settled, of_pair + kMostForgiven});
 }
 
 // A path's usual delay is that of its links, and the median of what its packets took beyond that.
@@ -30,8 +41,7 @@ class UsualDelays {
       by_path[*packet.path].push_back(all.back());
     }
     const Duration of_pair = all.empty() ? 0s : median(all);
-    for (auto& [path, extras] : by_path)
-      extra_[path] = std::ssize(extras) * watched.interval >= kTrafficToKnowAPath ? median(extras) : of_pair;
+    for (const auto& [path, extras] : by_path) extra_[path] = usual_extra(extras, watched.interval, of_pair);
   }
 
   Duration of(PathNumber path, const WatchedPacket& packet) const {
@@ -77,6 +87,28 @@ std::unordered_map<std::uint64_t, std::vector<Stay>> find_stays(const WatchedPai
   return by_flow;
 }
 
+Duration due_after(const Evidence& evidence, const Hop& hop) {
+  return hop.time + evidence.topology.links()[hop.link].delay +
+         evidence.timeline.link_at(hop.link, hop.time).extra_delay;
+}
+
+// The longest that a stall of the link, or of a router at its ends, overlapped that time. One that outlasted
+// it did not hold the packet.
+Duration stalled_between(const EventList& events, LinkIndex link, Duration from, Duration to) {
+  const std::vector<std::size_t>& own = events.of(link);
+  const auto is_over = [&](std::size_t each) {
+    return events.all()[each].event.at + kLongestScenarioStall < from;
+  };
+  Duration longest{};
+  for (auto each = std::partition_point(own.begin(), own.end(), is_over); each != own.end(); ++each) {
+    const Event& event = events.all()[*each].event;
+    if (event.at >= to) break;
+    if (event.kind == EventKind::kStall && event.at + event.stall <= to + kClockDoubt)
+      longest = std::max(longest, event.at + event.stall - std::max(from, event.at));
+  }
+  return longest;
+}
+
 }  // namespace
 
 Wait longest_wait_of(const Evidence& evidence, const Packet& packet) {
@@ -86,18 +118,31 @@ Wait longest_wait_of(const Evidence& evidence, const Packet& packet) {
   for (const Hop& hop : packet.journey.hops) {
     place = {place.to, hop.router};
     if (hop.time - due > longest.length) longest = {due, hop.time - due, place};
-    if (!hop.forwards()) continue;
-    due = hop.time + evidence.topology.links()[hop.link].delay +
-          evidence.timeline.link_at(hop.link, hop.time).extra_delay;
+    if (hop.forwards()) due = due_after(evidence, hop);
   }
   return longest;
 }
 
-std::vector<bool> find_late_packets(const Evidence& evidence, const WatchedPair& watched) {
+// The wait for the first router is taken together with that on its link.
+Duration time_stalled(const Evidence& evidence, const Packet& packet) {
+  const auto& hops = packet.journey.hops;
+  Duration total{};
+  for (std::size_t next = 1; next < hops.size() && hops[next - 1].forwards(); ++next) {
+    const Hop& hop = hops[next - 1];
+    const Duration from = next == 1 ? packet.sent : hop.time;
+    const Duration stalled = stalled_between(evidence.timeline.events(), hop.link, from, hops[next].time);
+    if (stalled > 0s)
+      total +=
+          std::clamp<Duration>(hop.time - from + hops[next].time - due_after(evidence, hop), 0s, stalled);
+  }
+  return total;
+}
+
+std::vector<Duration> excess_delays(const Evidence& evidence, const WatchedPair& watched) {
   const UsualDelays usual(evidence, watched);
   const auto stays_by_flow = find_stays(watched);
-  std::vector<bool> late(watched.packets.size());
-  for (std::size_t i = 0; i < late.size(); ++i) {
+  std::vector<Duration> excess(watched.packets.size());
+  for (std::size_t i = 0; i < excess.size(); ++i) {
     const WatchedPacket& packet = watched.packets[i];
     if (!packet.shows_whole_path()) continue;
     const std::vector<Stay>& stays = stays_by_flow.at(packet.flow);
@@ -109,9 +154,9 @@ std::vector<bool> find_late_packets(const Evidence& evidence, const WatchedPair&
       slowest = std::max(slowest, usual.of(stay[-1].path, packet));
     if (stay->from <= packet.sent && stay->to < packet.sent + kRecoveryTime)
       slowest = std::max(slowest, usual.of(stay[1].path, packet));
-    late[i] = packet.delivered - packet.sent > slowest + kLateBy;
+    excess[i] = packet.delivered - packet.sent - slowest;
   }
-  return late;
+  return excess;
 }
 
 }  // namespace plantain

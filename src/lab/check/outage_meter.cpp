@@ -8,7 +8,10 @@
 namespace plantain {
 namespace {
 
-constexpr Duration kGapBetweenRuns = 100ms;
+// A busy host makes packets a little late at any time. So those under kVeryLate count only if their wait
+// began within kWindow of the event, or they continue its harm.
+constexpr Duration kVeryLate = 50ms;
+constexpr Duration kWindow = 100ms;
 constexpr Duration kLongWait = 250ms;  // Longer than any stall.
 // A repair draws traffic within this time, or not at all.
 constexpr Duration kTimeToAttract = 1s;
@@ -47,6 +50,14 @@ std::size_t first_of_its_group(const Evidence& evidence, std::size_t change) {
   };
   while (change > 0 && goes_with_it(changes[change - 1].event)) --change;
   return change;
+}
+
+void keep_longer(Duration& kept, Duration other) { kept = std::max(kept, other); }
+
+template <typename Map>
+const typename Map::mapped_type* find_in(const Map& map, const typename Map::key_type& key) {
+  const auto found = map.find(key);
+  return found == map.end() ? nullptr : &found->second;
 }
 
 // When each path was taken, in order.
@@ -117,15 +128,104 @@ Duration OutageMeter::round_trip(RouterPair pair, Duration time) {
   return total;
 }
 
-// The latest of the suspects that is recent, or whose harm has not let up.
-std::optional<std::size_t> OutageMeter::culprit(const std::set<std::size_t>& suspects, Duration sent,
-                                                const Harms& harms, Runs Harm::*runs) const {
-  const auto found = std::find_if(suspects.rbegin(), suspects.rend(), [&](std::size_t suspect) {
-    const auto harm = harms.find(suspect);
-    return sent - evidence_.timeline.events().all()[suspect].event.latest() <= kRecoveryTime ||
-           (harm != harms.end() && (harm->second.*runs).reaches(sent));
-  });
-  return found == suspects.rend() ? std::nullopt : std::optional(*found);
+// A packet that was lost or late.
+struct OutageMeter::Victim {
+  const WatchedPacket& packet;
+  Duration interval;
+  Duration harmed;  // When.
+  Duration excess;
+  Spells::Number spell;
+  std::set<LinkIndex> links;  // On which an event may have harmed it.
+
+  // What a stall explains is no other event's doing.
+  bool is_beyond(Duration limit, const Event& event) const {
+    return packet.loss || excess - (is_change(event.kind) ? packet.stalled : 0s) > limit;
+  }
+
+  bool follows(const Event& event, const Harm* harm) const {
+    return is_beyond(kLateBy, event) && (harmed <= event.latest() + event.stall + kWindow ||
+                                         (harm != nullptr && harm->lost_or_late.goes_on(spell, packet.sent)));
+  }
+
+  bool may_be_due_to(const Event& event, const Harm* harm) const {
+    return follows(event, harm) ||
+           (packet.sent - event.latest() <= kRecoveryTime && is_beyond(kVeryLate, event)) ||
+           (packet.loss && harm != nullptr && harm->lost.reaches(packet.sent));
+  }
+
+  void prolong(Harm& harm) const { harm.lost_or_late.add(spell, packet.sent, interval); }
+};
+
+// Each link's last event and, if that is a stall, its last change.
+std::set<std::size_t> OutageMeter::suspects_of(const Victim& victim) const {
+  const EventList& events = evidence_.timeline.events();
+  std::set<std::size_t> suspects;
+  for (const LinkIndex link : victim.links) {
+    const auto last = events.last_of(link, victim.harmed + kClockDoubt);
+    if (!last) continue;
+    const std::vector<std::size_t>& own = events.of(link);
+    for (auto each = std::make_reverse_iterator(std::ranges::upper_bound(own, *last)); each != own.rend();
+         ++each) {
+      const Event& event = events.all()[*each].event;
+      if (*each == *last || is_change(event.kind)) suspects.insert(first_of_its_group(evidence_, *each));
+      if (is_change(event.kind)) break;
+    }
+  }
+  return suspects;
+}
+
+// The latest that may have done it. But a stall does not take over from a change that is still doing harm.
+std::optional<std::size_t> OutageMeter::culprit(const Victim& victim, const std::set<std::size_t>& suspects,
+                                                const Harms& harms) const {
+  std::optional<std::size_t> stall;
+  for (auto suspect = suspects.rbegin(); suspect != suspects.rend(); ++suspect) {
+    const Event& event = evidence_.timeline.events().all()[*suspect].event;
+    const Harm* harm = find_in(harms.by_event, *suspect);
+    if (is_change(event.kind) && (stall ? victim.follows(event, harm) : victim.may_be_due_to(event, harm)))
+      return *suspect;
+    if (!is_change(event.kind) && !stall && victim.may_be_due_to(event, harm)) stall = *suspect;
+  }
+  return stall;
+}
+
+// A loss is counted once. Its time also counts for a stall that held the packet, and for a change whose spell
+// it continues, so that no event can cut another's disruption short.
+void OutageMeter::blame(const Victim& victim, Harms& harms) {
+  const WatchedPacket& packet = victim.packet;
+  const std::set<std::size_t> suspects = suspects_of(victim);
+  const std::optional<std::size_t> guilty = culprit(victim, suspects, harms);
+  Duration last_event = Duration::min();
+  for (const std::size_t suspect : suspects) {
+    const Event& event = evidence_.timeline.events().all()[suspect].event;
+    const Harm* harm = find_in(harms.by_event, suspect);
+    const bool shares =
+        is_change(event.kind)
+            ? victim.is_beyond(kLateBy, event) && harm != nullptr && harm->lost_or_late.includes(victim.spell)
+            : packet.stalled > kLateBy && victim.harmed <= event.latest() + event.stall;
+    if (suspect == guilty || shares) victim.prolong(harms.by_event[suspect]);
+    last_event = std::max(last_event, event.at);
+  }
+  blame_shams(victim, last_event, harms);
+  disturbances_.add(packet, victim.harmed, guilty);
+  if (!guilty) ++(packet.loss ? losses_without_event_ : late_without_event_);
+  if (!guilty || !packet.loss) return;
+  Harm& harm = harms.by_event[*guilty];
+  harm.lost.add(packet.sent, victim.interval);
+  harm.last_packet = packet.id;
+  ++harm.causes[std::string(packet.loss->cause)];
+}
+
+// They take nothing from the real events, nor from each other.
+void OutageMeter::blame_shams(const Victim& victim, Duration last_event, Harms& harms) const {
+  for (const LinkIndex link : victim.links) {
+    const std::optional<Sham> sham = shams_.before(link, victim.harmed + kClockDoubt);
+    if (!sham || sham->at < last_event) continue;
+    const Event cut{.at = sham->at, .kind = EventKind::kLinkCut};
+    if (!victim.may_be_due_to(cut, find_in(harms.by_sham, *sham))) continue;
+    Harm& harm = harms.by_sham[*sham];
+    victim.prolong(harm);
+    if (victim.packet.loss) harm.lost.add(victim.packet.sent, victim.interval);
+  }
 }
 
 // A packet's path is as far as it got, and its flow's last whole path. One that waited for a new route shows
@@ -137,29 +237,25 @@ void OutageMeter::blame_packets(const WatchedPair& watched, Harms& harms) {
   const auto earlier = neighbouring_paths(packets.begin(), packets.end());
   const auto later = neighbouring_paths(packets.rbegin(), packets.rend());
   const PathTimes times = path_times(watched);
-  const std::vector<bool> late = find_late_packets(evidence_, watched);
-  std::unordered_map<std::uint64_t, std::optional<PathNumber>> last_in_time;  // By flow.
+  const std::vector<Duration> excess = excess_delays(evidence_, watched);
+  std::unordered_map<std::uint64_t, Spells::Way> ways;  // By flow.
+  Spells spells;
 
   for (std::size_t i = 0; i < packets.size(); ++i) {
     const WatchedPacket& packet = packets[i];
-    if (!packet.loss && !late[i]) {
-      if (packet.shows_whole_path()) last_in_time[packet.flow] = packet.path;
+    Spells::Way& way = ways[packet.flow];
+    const Duration harmed = time_of_harm(packet);
+    const bool is_in_time = !packet.loss && excess[i] <= kLateBy;
+    if (is_in_time || !timeline.reach_at(packet.sent).any->joins(watched.pair) ||
+        !timeline.reach_at(harmed).any->joins(watched.pair)) {
+      spells.end(way);
+      if (is_in_time && packet.shows_whole_path()) way = packet.path;
       continue;
     }
-    const Duration harmed = time_of_harm(packet);
-    if (!timeline.reach_at(packet.sent).any->joins(watched.pair) ||
-        !timeline.reach_at(harmed).any->joins(watched.pair))
-      continue;
 
-    std::set<std::size_t> suspects;
-    const auto consider = [&](const LinkPath& path) {
-      for (const LinkIndex link : path) {
-        if (const auto change = timeline.events().last_of(link, harmed + kClockDoubt))
-          suspects.insert(first_of_its_group(evidence_, *change));
-      }
-    };
-    for (const auto& path :
-         {packet.path, earlier[i], last_in_time[packet.flow], later[packets.size() - 1 - i]}) {
+    Victim victim{packet, watched.interval, harmed, excess[i], spells.extend(way, packet.sent)};
+    const auto consider = [&](const LinkPath& path) { victim.links.insert(path.begin(), path.end()); };
+    for (const auto& path : {packet.path, earlier[i], way, later[packets.size() - 1 - i]}) {
       if (path) consider(watched.paths[*path]);
     }
     if (packet.dropped_by) consider(default_route({*packet.dropped_by, watched.pair.destination}, harmed));
@@ -167,20 +263,7 @@ void OutageMeter::blame_packets(const WatchedPair& watched, Harms& harms) {
       if (any_between(use->second, packet.sent - kNearby, packet.sent + kNearby))
         consider(watched.paths[use->first]);
     }
-
-    const auto disruptor = culprit(suspects, packet.sent, harms, &Harm::lost_or_late);
-    if (disruptor) harms[*disruptor].lost_or_late.add(packet.sent, watched.interval);
-    late_without_event_ += late[i] && !disruptor;
-    disturbances_.add(packet, harmed, disruptor);
-    if (!packet.loss) continue;
-
-    const auto change = culprit(suspects, packet.sent, harms, &Harm::lost);
-    losses_without_event_ += !change;
-    if (!change) continue;
-    Harm& harm = harms[*change];
-    harm.lost.add(packet.sent, watched.interval);
-    harm.last_packet = packet.id;
-    ++harm.causes[std::string(packet.loss->cause)];
+    blame(victim, harms);
   }
 }
 
@@ -197,7 +280,12 @@ void OutageMeter::find_harmless_touches(const WatchedPair& watched, Harms& harms
       const std::vector<std::size_t>& changes = evidence_.timeline.events().of(link);
       for (std::size_t nth = 0; nth < changes.size(); ++nth) {
         const auto [from, to] = telling_time(evidence_.timeline, link, nth, round);
-        if (any_between(when, from, to)) harms.try_emplace(first_of_its_group(evidence_, changes[nth]));
+        if (any_between(when, from, to))
+          harms.by_event.try_emplace(first_of_its_group(evidence_, changes[nth]));
+      }
+      for (Duration time = when.front(); time < when.back() + round + kRecoveryTime; time += kRecoveryTime) {
+        const std::optional<Sham> sham = shams_.before(link, time);
+        if (sham && any_between(when, sham->at - round, sham->at)) harms.by_sham.try_emplace(*sham);
       }
     }
   }
@@ -207,25 +295,29 @@ void OutageMeter::measure(const WatchedPair& watched) {
   Harms harms;
   blame_packets(watched, harms);
   find_harmless_touches(watched, harms);
-  for (auto& [change, harm] : harms) {
+  for (const auto& [sham, harm] : harms.by_sham) keep_longer(sham_disruptions_[sham], harm.disruption());
+  for (auto& [change, harm] : harms.by_event) {
     if (!evidence_.timeline.events().all()[change].during.any->joins(watched.pair)) continue;
     const Duration just_before = evidence_.timeline.events().all()[change].event.at - 1ns;
-    const Duration fibre = harm.lost_or_late.packets == 0 ? 0s : round_trip(watched.pair, just_before);
-    findings_.push_back({change, watched.pair, fibre, std::move(harm)});
+    const Duration fibre = harm.lost_or_late.packets() == 0 ? 0s : round_trip(watched.pair, just_before);
+    findings_.push_back({change, watched.pair, fibre, watched.interval, std::move(harm)});
   }
 }
 
 void OutageMeter::add_to(Report& report) const {
   report.losses_without_event += losses_without_event_;
   report.late_without_event += late_without_event_;
+  for (const auto& [sham, disruption] : sham_disruptions_) keep_longer(report.shams[sham], disruption);
   for (const Finding& finding : findings_) {
     EventOutcome& event = report.events[finding.change];
     ++event.pairs_touched;
     const Runs& lost = finding.harm.lost;
     event.lost += lost.packets;
-    event.disruption = std::max(event.disruption.value_or(0s), finding.harm.lost_or_late.total);
+    event.disruption = std::max(event.disruption.value_or(0s), finding.harm.disruption());
+    event.disruption_by_count = std::max(event.disruption_by_count.value_or(0s),
+                                         finding.harm.lost_or_late.packets() * finding.interval);
     event.disruption_over_round_trip = std::max(event.disruption_over_round_trip.value_or(0s),
-                                                finding.harm.lost_or_late.total - finding.round_trip);
+                                                finding.harm.disruption() - finding.round_trip);
     const bool is_worst =
         lost.total > event.outage() || (lost.total == event.outage() && finding.pair < event.worst_pair);
     if (lost.packets > 0 && is_worst) {

@@ -54,6 +54,7 @@ WatchedPacket watched_packet(const Evidence& evidence, const Packet& packet, Pat
     watched.path = paths.number_of(journey);
   if (!journey.hops.empty()) watched.delivered = journey.hops.back().time;
   watched.wait = longest_wait_of(evidence, packet);
+  watched.stalled = time_stalled(evidence, packet);
   if (!packet.is_lost()) return watched;
   watched.loss = explain_loss(evidence, packet);
   watched.last_seen = {packet.plan.source, packet.plan.source};

@@ -83,7 +83,13 @@ void RecoveryJudge::see(const Packet& packet) {
   if ((!window && !overload) || !packet.counts()) return;
   const QuietWindow& quiet = window ? timeline.windows()[*window] : timeline.overloads()[overload.value()];
   const auto loss = packet.is_lost() ? std::optional(explain_loss(evidence_, packet)) : std::nullopt;
-  if (!is_due(packet, loss, quiet)) return;
+  const bool due = is_due(packet, loss, quiet);
+  // The time to 99.9% is as customers see it, so only the next event excuses a loss from it.
+  const bool may_have_met_next = quiet.ends_with_event && packet.sent + kLongestTransit >= quiet.to &&
+                                 !(loss && loss->cause == "full_link");
+  if (window && (due || !may_have_met_next) && timeline.reach_at(packet.sent).any->joins(packet.pair()))
+    windows_[*window].by_time[(packet.sent - quiet.from) / kTimeStep].count(packet, packet.is_lost());
+  if (!due) return;
   if (window) return count(packet, loss, *window);
   if (packet.sent < quiet.from + kRecoveryTime ||
       !timeline.reach_at(packet.sent).healthy->joins(packet.pair()))
@@ -106,7 +112,6 @@ void RecoveryJudge::count(const Packet& packet, const std::optional<Loss>& loss,
                                 ? PathDelivery{1}
                                 : owed_to(packet.pair(), window);
   if (owed.share == 1) {
-    tallies.by_time[into_window / kTimeStep].count(packet, packet.is_lost());
     tallies.by_destination[packet.plan.destination].count(packet, packet.is_lost(), into_window);
   } else if (owed.share > kAllowedLoss) {
     LossyPair& pair = tallies.lossy_pairs[packet.pair()];
@@ -252,15 +257,33 @@ void RecoveryJudge::blame(const FailedLinkUses& uses, const QuietWindow& quiet, 
   }
 }
 
+// Up to the last step that fell short. None if losses went on to the end: what follows that step is then no
+// longer than the pauses between such steps.
+std::optional<Duration> RecoveryJudge::until_delivering(std::size_t window) const {
+  const Duration from = evidence_.timeline.windows()[window].from;
+  Duration last_short{};
+  Duration longest_pause = kEnoughToJudge;
+  Duration since_short{};  // With traffic.
+  Tally judged;
+  for (Duration at{}; const Tally& step : windows_[window].by_time) {
+    if (at >= kRecoveryTime) judged.add(step);
+    at += kTimeStep;
+    if (step.packets > 0) since_short += kTimeStep;
+    if (!step.falls_short()) continue;
+    if (last_short >= kRecoveryTime) longest_pause = std::max(longest_pause, since_short);
+    last_short = step.last_bad - from;
+    since_short = 0s;
+  }
+  if (judged.falls_short() && since_short <= longest_pause) return std::nullopt;
+  return last_short;
+}
+
 void RecoveryJudge::add_to(Report& report) const {
   for (std::size_t window = 0; window < windows_.size(); ++window) {
     judge_destinations(window, report);
     judge_lossy_pairs(window, report);
     judge_failed_links(window, report);
-    WindowOutcome& outcome = report.windows[window];
-    for (const Tally& step : windows_[window].by_time) {
-      if (step.falls_short()) outcome.until_delivering = step.last_bad - outcome.from;
-    }
+    report.windows[window].until_delivering = until_delivering(window);
   }
   for (std::size_t overload = 0; overload < overloads_.size(); ++overload) judge_overload(overload, report);
   const std::vector<QuietWindow>& windows = evidence_.timeline.windows();

@@ -67,6 +67,7 @@ class RecoveryJudge {
   PathDelivery owed_to(RouterPair pair, std::size_t window);
   void judge_lossy_pairs(std::size_t window, Report& report) const;
   void look_for_failed_links(const Packet& packet);
+  std::optional<Duration> until_delivering(std::size_t window) const;
   void judge_destinations(std::size_t window, Report& report) const;
   void judge_failed_links(std::size_t window, Report& report) const;
   void judge_overload(std::size_t overload, Report& report) const;

@@ -10,6 +10,11 @@ Duration percentile(const std::vector<Duration>& sorted, std::size_t percent) {
   return sorted[(sorted.size() * percent + 99) / 100 - 1];
 }
 
+Percentiles percentiles_of(std::vector<Duration> all) {
+  std::sort(all.begin(), all.end());
+  return {all.size(), percentile(all, 50), percentile(all, 99), all.back()};
+}
+
 template <typename OutageOf>
 OutagesByKind by_kind(const std::vector<EventOutcome>& events, OutageOf outage_of) {
   std::map<std::string, std::vector<Duration>> outages;
@@ -22,10 +27,9 @@ OutagesByKind by_kind(const std::vector<EventOutcome>& events, OutageOf outage_o
     lost[kind] += static_cast<double>(event.lost);
   }
   OutagesByKind result;
-  for (auto& [kind, all] : outages) {
-    std::sort(all.begin(), all.end());
-    result[kind] = {all.size(), percentile(all, 50), percentile(all, 99), all.back(),
-                    lost[kind] / static_cast<double>(all.size())};
+  for (const auto& [kind, all] : outages) {
+    result[kind] = percentiles_of(all);
+    result[kind].lost_mean = lost[kind] / static_cast<double>(all.size());
   }
   return result;
 }
@@ -63,12 +67,25 @@ OutagesByKind Report::outages(std::optional<Duration> EventOutcome::*measure) co
   return by_kind(events, [&](const EventOutcome& event) { return event.*measure; });
 }
 
+OutagesByKind Report::disruptions() const {
+  OutagesByKind kinds = outages(&EventOutcome::disruption);
+  std::vector<Duration> noise;
+  for (const auto& [sham, disruption] : shams) noise.push_back(disruption);
+  if (!noise.empty()) kinds[kShamKind] = percentiles_of(std::move(noise));
+  return kinds;
+}
+
+std::size_t Report::never_delivering() const {
+  return std::ranges::count_if(
+      windows, [](const WindowOutcome& window) { return window.from > 0s && !window.until_delivering; });
+}
+
 std::optional<Duration> Report::until_delivering() const {
   std::optional<Duration> longest;
   for (const WindowOutcome& window : windows) {
-    if (window.from > 0s) longest = std::max(longest.value_or(0s), window.until_delivering);
+    if (window.from > 0s) longest = std::max(longest, window.until_delivering);
   }
-  return longest;
+  return never_delivering() > 0 ? std::nullopt : longest;
 }
 
 std::optional<Duration> Report::until_spreading() const {

@@ -83,6 +83,7 @@ struct EventOutcome {
       outage_over_round_trip;          // The most by which any pair's exceeded its own round trip.
   std::optional<Duration> disruption;  // Like the outage, for packets that were lost or late.
   std::optional<Duration> disruption_over_round_trip;
+  std::optional<Duration> disruption_by_count;  // Those packets over the pair's rate, as in RFC 6412.
   std::size_t pairs_touched = 0;
   std::uint64_t lost = 0;  // Packets of watched pairs.
   // The worst pair, if any lost a packet.
@@ -94,6 +95,15 @@ struct EventOutcome {
 
   std::optional<Duration> outage() const { return std::max(outage_by_mode[0], outage_by_mode[1]); }
 };
+
+// A quiet moment at which a link is blamed as if it had been cut.
+struct Sham {
+  LinkIndex link = 0;
+  Duration at{};
+
+  auto operator<=>(const Sham&) const = default;
+};
+inline constexpr const char* kShamKind = "sham";
 
 // The way from one router to the next, or one router alone if the two are the same.
 struct Place {
@@ -127,9 +137,9 @@ struct WindowOutcome {
   Duration from{};
   Duration to{};
   std::uint64_t packets_judged = 0;
-  Duration until_delivering{};
-  std::optional<Duration> slowest_to_spread;  // Of the watched pairs that did.
-  std::size_t never_spread = 0;               // Watched pairs that could have.
+  std::optional<Duration> until_delivering = 0s;  // None if it ended first.
+  std::optional<Duration> slowest_to_spread;      // Of the watched pairs that did.
+  std::size_t never_spread = 0;                   // Watched pairs that could have.
 
   std::optional<Duration> until_spreading() const {
     return never_spread > 0 ? std::nullopt : slowest_to_spread;
@@ -210,6 +220,7 @@ struct Report {
   std::vector<std::string> notes;
 
   std::vector<EventOutcome> events;
+  std::map<Sham, Duration> shams;          // The disruption of each that touched a watched pair.
   std::uint64_t losses_without_event = 0;  // Of watched pairs.
   std::uint64_t late_without_event = 0;
   std::vector<Disturbance> disturbances;
@@ -247,6 +258,10 @@ struct Report {
   // For all sources, or for those in one mode.
   OutagesByKind outages(std::optional<Mode> sources = {}) const;
   OutagesByKind outages(std::optional<Duration> EventOutcome::*measure) const;
+  // Of each kind of event, and of the shams.
+  OutagesByKind disruptions() const;
+  // Windows that began with an event, and ended with delivery still short of 99.9%.
+  std::size_t never_delivering() const;
   // Of the windows that begin with an event: the longest, and none if that is unknown.
   std::optional<Duration> until_delivering() const;
   std::optional<Duration> until_spreading() const;

@@ -99,6 +99,7 @@ Json event_json(const Topology& topology, const EventOutcome& event) {
                {"outage_ms_over_round_trip", milliseconds(event.outage_over_round_trip)},
                {"disruption_ms", milliseconds(event.disruption)},
                {"disruption_ms_over_round_trip", milliseconds(event.disruption_over_round_trip)},
+               {"disruption_ms_by_count", milliseconds(event.disruption_by_count)},
                {"pairs_touched", event.pairs_touched},
                {"lost", event.lost}};
   if (event.worst_pair) {
@@ -170,7 +171,8 @@ Json report_document(const Report& report, const Topology& topology) {
       {"packets", packets_json(report.packets)},
       {"promises", promises_json(report)},
       {"outage_ms", outages_with_losses_json(report.outages())},
-      {"disruption_ms", outages_json(report.outages(&EventOutcome::disruption))},
+      {"disruption_ms", outages_json(report.disruptions())},
+      {"disruption_ms_by_count", outages_json(report.outages(&EventOutcome::disruption_by_count))},
       {"outage_ms_legacy", outages_json(report.outages(Mode::kLegacy))},
       {"outage_ms_upgraded", outages_json(report.outages(Mode::kMultipath))},
       {"outage_ms_connected", outages_json(report.outages(&EventOutcome::outage_of_connected))},
@@ -184,6 +186,7 @@ Json report_document(const Report& report, const Topology& topology) {
        {{"delivered_share", share_json(report.capacity.delivered_share())},
         {"fullest_link", share_json(report.capacity.fullest_link)}}},
       {"until_delivering_ms", milliseconds(report.until_delivering())},
+      {"never_delivering", report.never_delivering()},
       {"until_spreading_ms", milliseconds(report.until_spreading())},
       {"never_spread", report.never_spread()},
       {"flows_moved_per_change", rounded(report.flows_moved_per_change)},

@@ -52,22 +52,28 @@ std::string promises_text(const Report& report) {
 std::string outages_text(const Report& report) {
   const OutagesByKind outages = report.outages();
   if (outages.empty()) return "";
-  const OutagesByKind disruptions = report.outages(&EventOutcome::disruption);
   TextTable table({"ms per event", "events", "lost or late: p50", "p99", "max", "lost: p50", "p99", "max",
                    "packets lost, mean"});
-  for (const auto& [kind, outage] : outages) {
-    const Percentiles& disruption = disruptions.at(kind);
-    table.add_row({kind, std::to_string(outage.events), ms_text(disruption.p50), ms_text(disruption.p99),
-                   ms_text(disruption.max), ms_text(outage.p50), ms_text(outage.p99), ms_text(outage.max),
-                   fmt::format("{:.1f}", outage.lost_mean)});
+  for (const auto& [kind, disruption] : report.disruptions()) {
+    std::vector<std::string> row{kind, std::to_string(disruption.events), ms_text(disruption.p50),
+                                 ms_text(disruption.p99), ms_text(disruption.max)};
+    if (kind == kShamKind) {
+      row.insert(row.end(), 4, "-");
+    } else {
+      const Percentiles& outage = outages.at(kind);
+      row.insert(row.end(), {ms_text(outage.p50), ms_text(outage.p99), ms_text(outage.max),
+                             fmt::format("{:.1f}", outage.lost_mean)});
+    }
+    table.add_row(std::move(row));
   }
   return table.to_string() + '\n';
 }
 
 std::string figures_text(const Report& report) {
   std::string text;
-  if (const auto delivering = report.until_delivering()) {
-    text = fmt::format("After the last change: 99.9% delivery in {} ms", ms_text(*delivering));
+  if (const auto delivering = report.until_delivering(); delivering || report.never_delivering() > 0) {
+    text = delivering ? fmt::format("After the last change: 99.9% delivery in {} ms", ms_text(*delivering))
+                      : "After the last change: 99.9% delivery never";
     if (const auto spreading = report.until_spreading())
       text += fmt::format(", spreading in {} ms", ms_text(*spreading));
     if (report.never_spread() > 0)

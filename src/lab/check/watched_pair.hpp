@@ -23,6 +23,7 @@ struct WatchedPacket {
   // If it shows its whole path:
   Duration delivered{};  // By its last router.
   Wait wait;             // Its longest.
+  Duration stalled{};    // Of all its waits, what the scenario's stalls explain.
 
   bool shows_whole_path() const { return path && !loss; }
 };

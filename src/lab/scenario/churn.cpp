@@ -11,8 +11,6 @@
 namespace plantain {
 namespace {
 
-constexpr Duration kShortestHold = 500ms;
-constexpr Duration kLongestHold = 3s;
 constexpr std::uint64_t kCostFactor = 10;
 // After this many draws that hit something already held, nearly everything is, and the change is left out.
 constexpr int kDraws = 100;
@@ -164,9 +162,9 @@ class ChurnDraw {
     const auto gap = [&] {
       return from_seconds(-std::log1p(-random_.fraction()) * events_per_draw / churn_.per_second);
     };
-    for (Duration at = churn_.from + gap(); at + kShortestHold <= churn_.to; at += gap()) {
+    for (Duration at = churn_.from + gap(); at + churn_.shortest_hold <= churn_.to; at += gap()) {
       const EventKind kind = churn_.kinds[random_.below(churn_.kinds.size())];
-      add(kind, at, std::min(at + draw_between(kShortestHold, kLongestHold), churn_.to));
+      add(kind, at, std::min(at + draw_between(churn_.shortest_hold, churn_.longest_hold), churn_.to));
     }
   }
 

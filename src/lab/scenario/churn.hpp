@@ -16,6 +16,10 @@ struct Churn {
   // Only links and transit routers on the probes' shortest paths.
   bool probed_only = false;
 
+  // How long a change lasts, unless they are isolated.
+  Duration shortest_hold = 500ms;
+  Duration longest_hold = 3s;
+
   Duration shortest_stall = 20ms;
   Duration longest_stall = kLongestScenarioStall;
   float stall_loss = 0;

@@ -160,21 +160,33 @@ EventKind read_churn_kind(const TomlValue& word) {
   return read_event_kind(word);
 }
 
+template <typename ReadTime>
+std::pair<Duration, Duration> read_time_range(const TomlValue& range, ReadTime read_time) {
+  const std::vector<TomlValue> ends = range.is_array() ? range.array() : std::vector{range, range};
+  if (ends.size() != 2 || read_time(ends[0]) > read_time(ends[1]))
+    range.fail("write a time, or [shortest, longest]");
+  return {read_time(ends[0]), read_time(ends[1])};
+}
+
+void read_holds(const TomlTable& table, Churn& churn) {
+  const auto range = table.optional("hold_s");
+  if (!range) return;
+  if (churn.isolated) range->fail("isolated changes are held for batch / per_second");
+  std::tie(churn.shortest_hold, churn.longest_hold) =
+      read_time_range(*range, [](const TomlValue& time) { return from_seconds(time.number(0.2, 3600)); });
+  if (churn.shortest_hold > churn.to - churn.from)
+    range->fail("no change can last so long between from and to");
+}
+
 void read_stalls(const TomlTable& table, Churn& churn) {
-  if (const auto range = table.optional("stall_ms")) {
-    const std::vector<TomlValue> ends = range->is_array() ? range->array() : std::vector{*range, *range};
-    if (ends.size() != 2 || read_stall_time(ends[0]) > read_stall_time(ends[1])) {
-      range->fail("write a time, or [shortest, longest]");
-    }
-    churn.shortest_stall = read_stall_time(ends[0]);
-    churn.longest_stall = read_stall_time(ends[1]);
-  }
+  if (const auto range = table.optional("stall_ms"))
+    std::tie(churn.shortest_stall, churn.longest_stall) = read_time_range(*range, read_stall_time);
   churn.stall_loss = static_cast<float>(table.number_or("stall_loss", 0, 0, 1));
 }
 
 void read_churn(const TomlValue& value, Scenario& scenario) {
-  const TomlTable table = value.table(
-      {"from", "to", "per_second", "kinds", "isolated", "batch", "probed_only", "stall_ms", "stall_loss"});
+  const TomlTable table = value.table({"from", "to", "per_second", "kinds", "isolated", "batch",
+                                       "probed_only", "hold_s", "stall_ms", "stall_loss"});
   const double end = to_seconds(scenario.duration);
   const double from = table.number_or("from", 0, 0, end);
   Churn churn{.from = from_seconds(from),
@@ -184,6 +196,7 @@ void read_churn(const TomlValue& value, Scenario& scenario) {
               .batch = table.integer_or("batch", 1, 1, 1000),
               .probed_only = table.boolean_or("probed_only", false)};
   for (const TomlValue& word : table.required("kinds").array()) churn.kinds.push_back(read_churn_kind(word));
+  read_holds(table, churn);
   read_stalls(table, churn);
   if (churn.kinds.empty()) table.fail("kinds is empty");
   if (churn.batch > 1 && !churn.isolated) table.fail("batch needs isolated = true");
