@@ -1,7 +1,7 @@
 """What a host's cores and a lab's routers do, from perf's samples and the scheduler's counts."""
 import re
 import subprocess
-from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -38,18 +38,22 @@ def read_samples(file: Path) -> tuple[Array, Array]:
             np.array([USES.index(use_of(thread, stack)) for thread, _, stack in found]))
 
 
-def read_threads(routers: Path) -> Threads:
-    """Of the routers whose configs are in that folder."""
-    threads: Threads = defaultdict(lambda: np.zeros(3))
-    for process in Path("/proc").glob("[0-9]*"):
-        try:
-            if bytes(routers) not in (process / "cmdline").read_bytes():
-                continue
-            for task in (process / "task").iterdir():
-                counts = np.array((task / "schedstat").read_text().split(), float)
-                threads[int(task.name), (task / "comm").read_text().strip()] = counts / (1e9, 1e9, 1)
-        except (FileNotFoundError, ProcessLookupError):
-            continue
+def find_threads(routers: Path) -> dict[Path, str]:
+    """The folder in /proc and the name of each thread of the routers whose configs are in `routers`."""
+    pids = subprocess.check_output(["pgrep", "--full", re.escape(str(routers))], text=True).split()
+    names = {}
+    for task in (task for pid in pids for task in Path("/proc", pid, "task").iterdir()):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            names[task] = (task / "comm").read_text().strip()
+    return names
+
+
+def read_threads(names: dict[Path, str]) -> Threads:
+    threads: Threads = {}
+    for task, name in names.items():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            counts = np.array((task / "schedstat").read_text().split(), float)
+            threads[int(task.name), name] = counts / (1e9, 1e9, 1)
     return threads
 
 

@@ -20,11 +20,12 @@ import numpy as np
 from phases import ONE_PACKET_IN, Change, Journeys, Phases, Start, journeys
 from run import ROOT, lab_with
 from traces import Array, Traces
-from usage import USES, Threads, read_core_ticks, read_samples, read_threads, recording
+from usage import USES, Threads, find_threads, read_core_ticks, read_samples, read_threads, recording
 
 CORES = os.sched_getaffinity(0)
 ROUTERS, SINGLES = (50, 90, 100), (50, 90, 99)  # Percentiles.
 THREADS = {"worker": "data", "control": "plantaind", "planner": "planner"}
+PRECEDENCE = 10  # Or a reading can take many seconds on a full host.
 BUSIEST = 10
 STUB_PORTS = 2
 SOON_AFTER_MS = 100
@@ -42,12 +43,15 @@ def play(options: argparse.Namespace, folder: Path) -> list[Reading]:
     command = [*recording(CORES, folder / "perf"), options.bin / "plantain", "lab", "run", options.scenario,
                "--out", folder / "run", "--report", folder / "report.json"]
     readings, said = [], []
+    names: dict[Path, str] = {}
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as lab:
+        os.nice(-PRECEDENCE)
         for line in lab.stdout or ():
             said.append(line)
             if re.match(r"All routes after| *\d+ of [\d.]+ s:", line):
-                threads = read_threads(folder / "run" / "routers")
-                readings.append(Reading(time.monotonic(), threads, read_core_ticks(CORES)))
+                names = names or find_threads(folder / "run" / "routers")
+                readings.append(Reading(time.monotonic(), read_threads(names), read_core_ticks(CORES)))
+        os.nice(PRECEDENCE)
     if not (folder / "report.json").exists():
         sys.exit("".join(said))
     return readings
