@@ -63,6 +63,7 @@ class LinkState {
   Instant next_wake() const;
 
   const RouterSettings& settings() const { return context_.settings; }
+  const Overflow& overflow() const { return context_.overflow; }
   const Database& database() const { return context_.database; }
   const Ports& ports() const { return ports_; }
   // No default route crosses this router, and either of its two links leads anywhere (rule F6).
@@ -92,6 +93,7 @@ class LinkState {
   void read_proofs(const Advert& part, Instant now);
   void check_on_accused(const Advert& advert, const Adjacency& from);
   Instant quiet_beat_after(Instant now) const;
+  void review_overflow(Instant now);
   void schedule_beat(bool on_beat, Instant now);
   bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }
   bool has_just_stopped(const Adjacency& port, Instant now) const;
