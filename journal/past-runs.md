@@ -910,3 +910,84 @@ The page's large scenarios ran on `10e3d0f`, but `peak-50.toml` on `250aafd` and
 | The capacity scenario with 80% upgraded; on another host 0.7.0 delivered 37% | 107,397 of 13.6 million | Held, though the host ran out of CPU |
 
 0.7.0 played `x3-crowded.toml` straight after 0.8.0. It was not judged either, lost 32,541 packets against 3,515, and withdrew 8 sound links against none. Its generators skipped 108,611 packets, against 203,703.
+
+## Outages by the meter of 0.10.0 and earlier
+
+That meter [counted the host's noise](outage-meter.md), and most of these cuts were repaired within 2 s. Its `--judge` option is now `--routers`.
+
+Outages are from `bench/outage/run.py --series churn --runs 1 --seconds 20 --bin FOLDER --judge build/bin`, so 0.10.0's meter judged both releases. Every promise held in all six runs.
+The hypervisor took much of some runs, and lateness follows that more than the release.
+
+| 420 routers, one cell for each run | 0.10.0 | 0.9.0 |
+| --- | --- | --- |
+| CPU stolen in the worst second, % | 1, 21, 6 | 2, 13, 12 |
+| 18 silent cuts: lost or late, median ms | 20, 105, 63 | 22, 31, 45 |
+| The worst of them | 133, 401, 188 | 72, 97, 234 |
+| Watched packets lost to those cuts | 0 | 0 |
+| 12 told failures: lost or late, median ms | 1, 6, 9 | 1, 1, 15 |
+| Packets undelivered, in a million | 8, 10, 18 | 7, 7, 9 |
+| False alarms | 0, 57, 3 | 0, 1, 14 |
+| The network's CPU for a change, ms | 145, 193, 168 | 147, 149, 166 |
+| Idle cores | 1.1, 1.4, 1.4 | 1.3, 1.1, 1.2 |
+
+Before the release's last fixes, on a calmer host, the cuts' medians were 19, 40 and 9 ms against 14, 22 and 15.
+
+A silent cut's [disruption](../docs/reports.md#outages), in ms. Each row is one run, unless it says otherwise.
+
+**Times for which packets were lost or late are lower bounds, wherever the lab or the simulator of 0.9.0 or earlier measured them.** Its checker could cut an outage off at about 64 ms,
+and count the rest as late with no event. So figures near 64 ms say nothing of which release is quicker. Counts of packets, verdicts and the comparison with FRR do not depend on that meter.
+
+| | 0.9.0 | 0.8.0 |
+| --- | --- | --- |
+| 420 real routers on 32 cores, the first 32 s of `outage.toml`: median of 8 cuts, in three alternating runs | 17, 17, 31 | 57, 56, 63 |
+| The network's CPU for a change in those runs, ms | 99 to 147 | 889 to 956 |
+| The cuts' worst | 51, 64, 105 | 118, 96, 67 |
+| Told failures in those runs, median | 21, 4, 23 | 27, 51, 44 |
+| Packets lost in those runs, in all | 42, 74, 79 | 36, 97, 59 |
+| Healthy link ends costed out; the hypervisor took time from the third runs | 0, 0, 25 | 0, 0, 0 |
+| 754 real routers on Kdl's rings, median / worst | 69 / 158 | 142 / 327 |
+| 24 real routers on four busy cores, 8 cuts by `bench/peers/compare.py`, median / worst † | 18 / 107 | |
+| The same 8 cuts, simulated † | 2 / 13 | |
+| 16 cuts of `outage.toml`, simulated under light traffic † | 2 / 16 | |
+
+† Before the release's last changes. On a busy host most of the time is the host's own, since any late packet within 100 ms of a cut's prolongs it.
+`bench/outage/stages.py OUT REPORT` splits a lab run's failures into stages. [The journal](witness-on-real-hosts.md) has each change's gain.
+
+The rest of this section is of 0.8.0 and earlier. `make bench-outage` takes an hour. These are three alternating runs of each version, on the same events: `bench/outage/run.py --series churn --runs 1 --seconds 30 --reports DIR`, at 5 changes a second.
+All routers share one Zen 3 machine, about 90% busy, and carry 2 million flows at 400,000 packets/s and 100 watched pairs at 1,000 each.
+[Times](../docs/reports.md#outages) are in ms, median / worst. Every promise held.
+
+| Event | Version | Lost | Lost or late | Packets lost, mean | Events that lose none |
+| --- | --- | --- | --- | --- | --- |
+| Link fails, ends told (73) | 0.8.0 | 0 / 15 | 29 / 83 | 1.0 | 89% |
+| | 0.7.0 | 0 / 12 | 17 / 93 | 0.7 | 85% |
+| Silent cut (60) | 0.8.0 | 0 / 57 | 61 / 119 | 4.1 | 92% |
+| | 0.7.0 | 0 / 40 | 50 / 95 | 2.1 | 92% |
+| Cost change (128) | 0.8.0 | 0 / 8 | | 0.1 | 99% |
+| | 0.7.0 | 0 / 0 | | 0 | 100% |
+
+So a cut loses about twice as many packets as on 0.7.0. To raise no false alarms, 0.8.0 routes round one 18 ms later among 420 routers (rule L4).
+It also holds a pair's packets while a silence may be a false alarm. Over 80 simulated cuts on the compass map, they were lost or late for 24 ms at the median
+and 124 at p90, against 14 and 26; 325 were lost, against 350.
+With `fast_reroute`, one run of 50 s lost no packet in 34 told failures, and 0.3 for each of 35 cuts.
+
+Hubs on that machine wait for a core, so packets are late with no failure too: after a cost change, for up to 2.2 s in all.
+
+| Cost | 0.8.0 | 0.7.0 | Limit |
+| --- | --- | --- | --- |
+| False alarms in a run | 0 | 29 (9-39) | |
+| Packets undelivered | 0.0028% | 0.0017% | |
+| Packets downgraded; reordered | 0.013%; 0.011% | 0.014%; 0.007% | |
+| Network's CPU for a link's change, on this other machine and workload | **516 ms** (509-742) | 493 (486-707) | 300, missed |
+| Idle cores, whole network | **2.37** (2.30-2.61) | 2.30 (2.22-2.37) | 2, missed |
+| Largest router, proportional set size | 4.9 MiB | 4.8 | 7, resident |
+
+`bench/outage/run.py --simulate --series failures --pps 2000` has fibre delays but no shortage of CPU. Cells are disruption in ms, median / worst,
+and the share of events that lose no packet. † has 250 probes a second, and so misses short losses.
+
+| Simulated | Events of each kind | Told | Cut | Pause | Crash |
+| --- | --- | --- | --- | --- | --- |
+| Corvel | 49-50 | 0 / 2 (86%) | 14 / 25 (96%) | 24 / 46 | 24 / 51 |
+| With `fast_reroute` | 49-50 | 0 / 1 (98%) | 13 / 20 (98%) | 19 / 44 | 21 / 37 |
+| `corvel-uneven` † | 9-10 | 0 / 4 (80%) | 20 / 28 (80%) | 24 / 40 | 24 / 48 |
+| Long rings (Cogentco) † | 14-16 | 4 / 36 (36%) | 24 / 44 (36%) | 36 / 116 | 28 / 100 |

@@ -8,7 +8,7 @@
 namespace plantain {
 
 std::unique_ptr<StreamServer> serve_metrics(const Endpoint& address, Requests& requests) try {
-  return serve_http(address, [&requests](const HttpRequest& request) -> HttpReply {
+  return serve_http(bind_tcp(address), [&requests](const HttpRequest& request) -> HttpReply {
     if (request.path != "/metrics") return {404, "Only GET /metrics is served.\n"};
     return {.body = metrics_text(requests.health()), .type = "text/plain; version=0.0.4; charset=utf-8"};
   });

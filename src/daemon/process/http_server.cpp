@@ -34,6 +34,8 @@ std::string text_of(const HttpReply& reply) {
   return header.str() + reply.body;
 }
 
+}  // namespace
+
 FileDescriptor bind_tcp(const Endpoint& endpoint) {
   const SocketAddress address = to_socket_address(endpoint);
   FileDescriptor socket(checked(::socket(address.any.sa_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
@@ -43,13 +45,18 @@ FileDescriptor bind_tcp(const Endpoint& endpoint) {
   return socket;
 }
 
-}  // namespace
+Endpoint bound_endpoint(const FileDescriptor& socket) {
+  SocketAddress address{};
+  socklen_t size = sizeof address;
+  checked(::getsockname(socket.get(), &address.any, &size), "getsockname");
+  return to_endpoint(address);
+}
 
-std::unique_ptr<StreamServer> serve_http(const Endpoint& address,
+std::unique_ptr<StreamServer> serve_http(const FileDescriptor& listener,
                                          const std::function<HttpReply(const HttpRequest&)>& answer) {
-  return std::make_unique<StreamServer>(
-      bind_tcp(address), "\r\n\r\n",
-      [answer](const StreamRequest& request) { return text_of(reply_to(request.text, answer)); });
+  return std::make_unique<StreamServer>(listener, "\r\n\r\n", [answer](const StreamRequest& request) {
+    return text_of(reply_to(request.text, answer));
+  });
 }
 
 }  // namespace plantain

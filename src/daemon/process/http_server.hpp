@@ -17,8 +17,13 @@ struct HttpReply {
   std::string type = "text/plain; charset=utf-8";
 };
 
-// Throws std::system_error if it cannot listen. Each call of `answer` has a thread of its own.
-std::unique_ptr<StreamServer> serve_http(const Endpoint& address,
+// Throws std::system_error if it cannot.
+FileDescriptor bind_tcp(const Endpoint& endpoint);
+// With the port that the kernel chose, if that was 0.
+Endpoint bound_endpoint(const FileDescriptor& socket);
+
+// Each call of `answer` has a thread of its own.
+std::unique_ptr<StreamServer> serve_http(const FileDescriptor& listener,
                                          const std::function<HttpReply(const HttpRequest&)>& answer);
 
 }  // namespace plantain

@@ -21,8 +21,9 @@ ExitCode serve(const std::string& listen, const RouterClient& client) {
   ::pthread_sigmask(SIG_BLOCK, &endings, nullptr);
 
   MapSite site([&](const Json& request) { return client.ask(request); }, is_loopback(address->address));
-  const auto server = serve_http(*address, [&](const HttpRequest& request) { return site.answer(request); });
-  const std::string url = fmt::format("http://{}/", to_string(*address));
+  const FileDescriptor listener = bind_tcp(*address);
+  const auto server = serve_http(listener, [&](const HttpRequest& request) { return site.answer(request); });
+  const std::string url = fmt::format("http://{}/", to_string(bound_endpoint(listener)));
   client.print({{"url", url}},
                [&](const Json&) { return fmt::format("the network as {} sees it: {}\n", router, url); });
   std::fflush(stdout);

@@ -1,5 +1,7 @@
 #include "tools/map/map_site.hpp"
 
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 
 #include "tools/plan/planned_flows.hpp"
@@ -18,7 +20,9 @@ constexpr std::string_view kPathsLead = "/paths/";
 constexpr const char* kJsonType = "application/json";
 constexpr int kEventsShown = 100;
 constexpr Duration kShortestRest = 500ms;
-constexpr int kRestPerWork = 10;
+// By the answer's size, and not by the time that it took: a router that has just stalled has the most to
+// tell.
+constexpr Duration kRestPerByte = 1us;
 
 // Another site can point a name of its own at loopback, and so read through its visitor's browser.
 bool names_loopback(const std::string& host) {
@@ -61,20 +65,28 @@ json planned_paths(const json& network, RouterIndex from, RouterIndex to) {
 struct MapSite::View {
   json network;
   std::string text;
+  Instant taken;
+  Duration rest;
 };
 
 std::shared_ptr<const MapSite::View> MapSite::view() {
   const std::lock_guard lock(mutex_);
-  const Instant began = Instant::clock::now();
-  if (began < fresh_until_) return view_;
+  if (view_ && Instant::clock::now() < view_->taken + view_->rest) return view_;
   json network = ask_({{"command", "links"}});
+  const Instant taken = Instant::clock::now();
   network["events"] = ask_({{"command", "events"}, {"last", kEventsShown}});
   for (json& event : network["events"]) event.erase("samples");  // They hold customers' addresses.
   std::string text = network.dump();
-  view_ = std::make_shared<View>(View{std::move(network), std::move(text)});
-  fresh_until_ =
-      began + std::clamp<Duration>(kRestPerWork * (Instant::clock::now() - began), kShortestRest, 10s);
-  return view_;
+  const Duration rest = std::clamp<Duration>(kRestPerByte * std::ssize(text), kShortestRest, 10s);
+  return view_ = std::make_shared<View>(View{std::move(network), std::move(text), taken, rest});
+}
+
+// The view's own keys follow its age, and the age at which the router is asked again.
+HttpReply MapSite::network() {
+  const std::shared_ptr<const View> seen = view();
+  return {.body = fmt::format(R"({{"age_ms":{},"rest_ms":{},{})", (Instant::clock::now() - seen->taken) / 1ms,
+                              seen->rest / 1ms, std::string_view(seen->text).substr(1)),
+          .type = kJsonType};
 }
 
 // `pair` is two ids, as "3/7". The router knows only its own paths, so another's are worked out here.
@@ -103,7 +115,7 @@ HttpReply MapSite::answer(const HttpRequest& request) try {
   if (is_on_loopback_ && !request.host.empty() && !names_loopback(request.host))
     return {403, "Ask for localhost, or for a loopback address.\n"};
   if (request.path == "/") return {.body = std::string(kPage), .type = "text/html; charset=utf-8"};
-  if (request.path == "/network") return {.body = view()->text, .type = kJsonType};
+  if (request.path == "/network") return network();
   if (request.path.starts_with(kPathsLead))
     return paths(std::string_view(request.path).substr(kPathsLead.size()));
   return {404, "There is no such page.\n"};

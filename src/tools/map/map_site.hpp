@@ -21,15 +21,15 @@ class MapSite {
  private:
   struct View;
 
-  // However many watch, the router is asked about once a second, or less often if that takes it long.
+  // However many watch, the router is asked twice a second at most, and less often in a large network.
   std::shared_ptr<const View> view();
+  HttpReply network();
   HttpReply paths(std::string_view pair);
 
   const Ask ask_;
   const bool is_on_loopback_;
-  std::mutex mutex_;  // Guards the next two.
+  std::mutex mutex_;  // Guards the view.
   std::shared_ptr<const View> view_;
-  Instant fresh_until_{};
 };
 
 }  // namespace plantain

@@ -1,4 +1,5 @@
 """The HTML report of a real run, in a real browser."""
+import contextlib
 import json
 import os
 import shutil
@@ -10,6 +11,8 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
+
+from routers import wait_for
 
 HOSTILE = "</script><img src=x onerror=alert(1)>é"
 CHROMIUM_FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
@@ -58,6 +61,21 @@ def texts(elements):
     return [element.text for element in elements]
 
 
+@contextlib.contextmanager
+def narrowed(browser, width):
+    metrics = {"width": width, "height": 900, "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    try:
+        yield
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
+
+def scale_of(browser, selector):
+    """Pixels for each of a drawing's units."""
+    return browser.execute_script("return document.querySelector(arguments[0]).getScreenCTM().a", selector)
+
+
 def test_it_shows_the_verdicts_and_outages_of_the_report(page, run):
     assert texts(page("#verdict")) == ["No promise was broken"]
     assert texts(page("#promises strong")) == ["held"] * 4 + ["not tested"]
@@ -72,6 +90,41 @@ def test_it_shows_the_verdicts_and_outages_of_the_report(page, run):
 def test_pointing_at_an_event_names_it(page, browser):
     ActionChains(browser).move_to_element(page("#delivery .events")[0]).perform()
     assert "link_cut u - z" in page("#readout")[0].text
+
+
+def test_it_lists_each_event_with_its_cost_and_shows_the_noise(page, run):
+    cut = run[1]["events"][0]
+    rows = [texts(row.find_elements(By.TAG_NAME, "td")) for row in page("#events tbody tr")]
+    assert [row[0] for row in rows] == ["link_cut u - z", "link_up u - z"]
+    assert [float(cell) for cell in rows[0][1:]] == pytest.approx(
+        [cut[key] for key in ("at", "pairs_touched", "disruption_ms", "outage_ms", "lost")], abs=0.051)
+    shams = run[1]["disruption_ms"]["sham"]["events"]
+    assert texts(page("#disruptions tr:last-child td"))[:2] == ["sham", str(shams)]
+
+
+def test_its_drawings_keep_their_lettering_in_a_narrow_window(page, browser):
+    with narrowed(browser, 400):
+        for drawing in "#delivery", "#map":
+            wait_for(lambda: scale_of(browser, drawing) == pytest.approx(1, 0.01), f"{drawing} laid out")
+        assert browser.execute_script("return document.documentElement.scrollWidth") <= 400
+
+
+def test_a_run_that_never_delivers_enough_says_never(plantain, browser, repository, tmp_path):
+    (tmp_path / "net.toml").write_text(f"""
+        topology = "{repository / 'topologies/compass.json'}"
+        upgraded = 0.0
+        duration_s = 13
+        capacity.load = 1.5
+        traffic = {{ flows = 1000, pps = 3000 }}""")
+    result = plantain("sim", tmp_path / "net.toml", "--html", tmp_path / "page.html",
+                      "--report", tmp_path / "r.json", check=False)
+    report = json.loads((tmp_path / "r.json").read_text())
+    assert report["capacity"]["delivered_share"] < 0.99
+    assert (report["until_delivering_ms"], report["never_delivering"]) == (None, 1)
+    assert "99.9% delivery never" in result.stdout
+    browser.get((tmp_path / "page.html").as_uri())
+    figures = texts(browser.find_elements(By.CSS_SELECTOR, "#figures tr"))
+    assert "Last change to 99.9% delivery never" in figures
 
 
 def test_picking_a_pair_shows_its_paths_and_legacy_stretches(page):

@@ -1,6 +1,7 @@
 // Small helpers, and the two charts. Text from the run only ever becomes text nodes.
 const byId = (id) => document.getElementById(id);
 const count = (value) => value.toLocaleString("en-US");
+const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
 const percent = (share, digits) => `${(share * 100).toFixed(digits)}%`;
 const COLOURS = ["#0b6fc2", "#e0620d", "#17946a", "#b8479b", "#a88a00", "#6c55d1", "#0e9bb0", "#c73a3a"];
 
@@ -46,8 +47,10 @@ function eventRows(report, x, top, rowHeight) {
   });
 }
 
+// A unit is a pixel, so that the labels can be read at any width.
 function drawDelivery(report) {
-  const [width, left, top, bottom, rowHeight] = [760, 70, 10, 160, 13];
+  const width = byId("delivery").getBoundingClientRect().width;
+  const [left, top, bottom, rowHeight] = [70, 10, 160, 13];
   const height = bottom + 26 + kindsOf(report).length * rowHeight;
   const bins = deliveryBins(report.delivery);
   const losses = ticks(Math.max(0.002, ...bins.map((bin) => bin.loss)), 4);
@@ -56,6 +59,7 @@ function drawDelivery(report) {
   const steps = bins.map((bin) => `V${y(bin.loss)}H${x(bin.to)}`).join("");
   const cursor = svg("line", { y1: top, y2: height, stroke: "var(--quiet)", visibility: "hidden" });
 
+  byId("delivery").replaceChildren();
   const chart = fill(byId("delivery"), { viewBox: `0 0 ${width} ${height}` }, [
     report.windows.map(({ from, to }) =>
       svg("rect", { x: x(from + 2), width: x(to) - x(from + 2), y: top, height: bottom - top, fill: "var(--shade)" })),
@@ -63,21 +67,21 @@ function drawDelivery(report) {
       svg("line", { class: "grid", x1: left, x2: x(Infinity), y1: y(loss), y2: y(loss) }),
       svg("text", { x: left - 8, y: y(loss) + 4, "text-anchor": "end" }, `${Number((100 - loss * 100).toFixed(2))}%`),
     ]),
-    ticks(report.duration_s, 10).filter((at) => at <= report.duration_s).map((at) =>
+    ticks(report.duration_s, Math.max(2, width / 76)).filter((at) => at <= report.duration_s).map((at) =>
       svg("text", { x: x(at), y: bottom + 16, "text-anchor": "middle" }, `${at} s`)),
     svg("path", { d: `M${left} ${top}${steps}V${top}Z`, fill: "var(--bad)", opacity: 0.25 }),
     svg("path", { id: "delivered", d: `M${left} ${top}${steps}`, fill: "none", stroke: "var(--ink)" }),
     eventRows(report, x, bottom + 24, rowHeight),
     cursor,
   ]);
-  chart.addEventListener("pointermove", (pointer) => {
+  chart.onpointermove = (pointer) => {
     const at = new DOMPoint(pointer.clientX, pointer.clientY).matrixTransform(chart.getScreenCTM().inverse()).x;
     const bin = bins.find((each) => x(each.to) >= at) ?? bins.at(-1);
     const near = report.events.filter((event) => Math.abs(x(event.at) - at) < 3).slice(0, 3).map(eventText);
     fill(cursor, { x1: x(bin.from), x2: x(bin.from), visibility: "visible" }, []);
     byId("readout").textContent =
       [`${bin.from.toFixed(2)} s: ${count(bin.lost)} of ${count(bin.possible)} packets lost`, ...near].join(" · ");
-  });
+  };
 }
 
 // `key` names a time that both the report and each event have. `more` gives further columns, by heading.
@@ -95,6 +99,7 @@ function drawTimes(report, table, key, more = {}) {
     const dots = report.events.filter((event) => event.do === kind && event[key] !== null).map((event) =>
       svg("circle", { cx: x(event[key]), cy: 9, r: 4, fill: colourOf(report, kind), opacity: 0.5 },
         svg("title", {}, `${event.at.toFixed(3)} s: ${eventText(event)}`)));
+    if (kind === "sham") dots.push(svg("line", { class: "noise", x1: x(0), x2: x(times.p99), y1: 9, y2: 9 }));
     const figures = Object.values(columns).map((column) => times[column].toFixed(1));
     table.append(row("td", [kind, count(times.events), strip("td", [...grid, ...dots]), ...figures]));
   }

@@ -66,12 +66,13 @@ function placeRouters(network, width, height) {
   return { places, radius: Math.max(1.2, room / 2.2) };
 }
 
+const ZOOM_STEP = 1.5;
+const PAN_STEP = 80;
+
 class NetworkMap {
   constructor(canvas, network) {
     this.network = network;
     this.canvas = canvas;
-    const { width, height } = this.canvas.getBoundingClientRect();
-    Object.assign(this, placeRouters(network, width, height));
     this.view = { x: 0, y: 0, zoom: 1 };
     this.paths = [];
     this.wires = svg("path", { class: "link" });
@@ -80,24 +81,65 @@ class NetworkMap {
     this.dots = network.routers.map((router, i) =>
       svg("circle", { class: `router ${router.upgraded ? "upgraded" : "legacy"}`, "data-router": i },
         svg("title", {}, router.name)));
-    fill(this.canvas, { viewBox: `0 0 ${width} ${height}` }, [this.wires, svg("g", {}, this.dots), this.routes, this.labels]);
+    fill(this.canvas, { tabindex: 0 }, [this.wires, svg("g", {}, this.dots), this.routes, this.labels]);
+    this.addControls();
     this.followPointer();
+    this.fit();
+    new ResizeObserver(() => this.fit() && this.draw()).observe(this.canvas.parentNode);
+  }
+
+  // A unit stays a pixel, so that names keep their size. Returns whether the map's size had changed.
+  fit() {
+    const { width, height } = this.canvas.getBoundingClientRect();
+    if (width === 0 || (width === this.width && height === this.height)) return false;
+    const [x, y] = [(this.view.x * width) / (this.width ?? width), (this.view.y * height) / (this.height ?? height)];
+    Object.assign(this, placeRouters(this.network, width, height), { width, height, view: { ...this.view, x, y } });
+    this.canvas.setAttribute("viewBox", `0 0 ${width} ${height}`);
+    return true;
+  }
+
+  // The map's edges stay outside the frame.
+  look(x, y, zoom) {
+    const within = (shift, size) => Math.min(0, Math.max(size * (1 - zoom), shift));
+    this.view = { x: within(x, this.width), y: within(y, this.height), zoom };
+    this.draw();
+  }
+
+  pan(right, down) {
+    this.look(this.view.x + right, this.view.y + down, this.view.zoom);
+  }
+
+  zoomBy(factor, at = { x: this.width / 2, y: this.height / 2 }) {
+    const zoom = Math.min(60, Math.max(1, this.view.zoom * factor));
+    const moved = (axis) => at[axis] - ((at[axis] - this.view[axis]) * zoom) / this.view.zoom;
+    this.look(moved("x"), moved("y"), zoom);
+  }
+
+  addControls() {
+    const keys = {
+      "+": () => this.zoomBy(ZOOM_STEP), "=": () => this.zoomBy(ZOOM_STEP), "-": () => this.zoomBy(1 / ZOOM_STEP),
+      0: () => this.look(0, 0, 1),
+      ArrowLeft: () => this.pan(PAN_STEP, 0), ArrowRight: () => this.pan(-PAN_STEP, 0),
+      ArrowUp: () => this.pan(0, PAN_STEP), ArrowDown: () => this.pan(0, -PAN_STEP),
+    };
+    const buttons = [["+", "+", "Zoom in"], ["-", "−", "Zoom out"], ["0", "Whole map", "Whole map"]].map(([key, text, name]) =>
+      Object.assign(html("button", { "aria-label": name }, text), { onclick: keys[key] }));
+    const frame = html("div", { class: "frame" });
+    this.canvas.replaceWith(frame);
+    frame.append(this.canvas, html("p", { class: "zoom" }, buttons));
+    frame.addEventListener("keydown", (press) => {
+      if (!keys[press.key] || press.ctrlKey || press.metaKey || press.altKey) return;
+      press.preventDefault();
+      keys[press.key]();
+    });
   }
 
   followPointer() {
-    this.canvas.addEventListener("pointermove", (pointer) => {
-      if (pointer.buttons !== 1) return;
-      this.view.x += pointer.movementX;
-      this.view.y += pointer.movementY;
-      this.draw();
-    });
+    this.canvas.addEventListener("pointermove", (pointer) => pointer.buttons === 1 && this.pan(pointer.movementX, pointer.movementY));
     this.canvas.addEventListener("wheel", (wheel) => {
       wheel.preventDefault();
       const at = new DOMPoint(wheel.clientX, wheel.clientY).matrixTransform(this.canvas.getScreenCTM().inverse());
-      const zoom = Math.min(60, Math.max(1, this.view.zoom * Math.exp(-wheel.deltaY / 400)));
-      const moved = (axis) => (zoom === 1 ? 0 : at[axis] - ((at[axis] - this.view[axis]) * zoom) / this.view.zoom);
-      this.view = { x: moved("x"), y: moved("y"), zoom };
-      this.draw();
+      this.zoomBy(Math.exp(-wheel.deltaY / 400), at);
     });
   }
 

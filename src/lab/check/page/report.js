@@ -6,13 +6,14 @@ const PROMISES = {
   spreading: ["Spreading in 5 s", "pairs"],
   restart: ["Safe restart", "advertisements"],
 };
+const MOST_EVENTS_LISTED = 2000;
 const VERDICTS = { held: "No promise was broken", broken: "A promise was broken", not_judged: "The run could not be judged" };
 
 function drawVerdicts(report) {
   document.title = byId("title").textContent = `Plantain: ${report.topology || "report"}`;
   byId("subtitle").textContent = [
-    `${count(report.routers)} routers, ${count(report.upgraded)} upgraded`, `${count(report.flows)} flows`,
-    `${count(report.packets.sent)} packets`, `${count(report.changes)} changes in ${report.duration_s} s`].join(" · ");
+    `${counted(report.routers, "router")}, ${count(report.upgraded)} upgraded`, counted(report.flows, "flow"),
+    counted(report.packets.sent, "packet"), `${counted(report.changes, "change")} in ${report.duration_s} s`].join(" · ");
   fill(byId("verdict"), { class: report.verdict }, [report.deaths.length ? "A router died" : VERDICTS[report.verdict]]);
   for (const [key, [name, unit]] of Object.entries(PROMISES)) {
     const { checked, violations, uncarriable } = report.promises[key];
@@ -34,6 +35,18 @@ function drawFindings(report) {
   }
 }
 
+function drawEvents({ events }) {
+  const listed = [...events].sort((a, b) => (b.disruption_ms ?? -1) - (a.disruption_ms ?? -1))
+    .slice(0, MOST_EVENTS_LISTED).sort((a, b) => a.at - b.at);
+  const ms = (value) => value?.toFixed(1) ?? "-";
+  fill(byId("events"), {}, [
+    html("thead", {}, row("th", ["event", "at, s", "watched pairs", "lost or late, ms", "lost, ms", "packets lost"])),
+    html("tbody", {}, listed.map((event) => row("td", [`${event.do} ${event.subject}`, event.at.toFixed(3),
+      count(event.pairs_touched), ms(event.disruption_ms), ms(event.outage_ms), count(event.lost)])))]);
+  if (listed.length < events.length) byId("events-note").textContent = `The ${count(listed.length)} costliest of ${count(events.length)}.`;
+  byId("event-list").hidden = events.length === 0;
+}
+
 function drawFigures(report) {
   const ms = (value) => (value === null ? "not measured" : `${value.toFixed(1)} ms`);
   const share = (value) => (value === null ? "not measured" : percent(value, 2));
@@ -42,7 +55,7 @@ function drawFigures(report) {
     ["Packets lost", count(sent - delivered - unreachable)],
     ["Packets to unreachable routers", count(unreachable)],
     ["Packets stamped, and of those downgraded", `${count(stamped)}, ${count(downgraded)}`],
-    ["Last change to 99.9% delivery", ms(report.until_delivering_ms)],
+    ["Last change to 99.9% delivery", report.never_delivering ? "never" : ms(report.until_delivering_ms)],
     ["Last change to all watched pairs spreading",
       report.never_spread ? `unknown: ${count(report.never_spread)} never did` : ms(report.until_spreading_ms)],
     ["Watched packets that no event explains: lost, late", `${count(report.losses_without_event)}, ${count(report.late_without_event)}`],
@@ -62,6 +75,8 @@ function drawFigures(report) {
 }
 
 const data = JSON.parse(byId("data").textContent);
-for (const draw of [drawVerdicts, drawFindings, drawDelivery, drawDisruptions, drawOutages, drawFigures]) draw(data.report);
+for (const draw of [drawVerdicts, drawFindings, drawDelivery, drawDisruptions, drawOutages, drawEvents, drawFigures]) draw(data.report);
+addEventListener("resize", () => drawDelivery(data.report));
+addEventListener("beforeprint", () => document.querySelectorAll("details").forEach((each) => (each.open = true)));
 drawExplorer(data.network);
 drawLoad(data.network);

@@ -2,6 +2,8 @@
 
 const MOST_LABELS = 100;
 const FEWEST_FOR_SITES = 50;
+const LANE_WIDTH = 28;
+const WIDEST_BUNDLE = 90;
 
 function directionsOf(link) {
   return [["", link.a, link.b], ["_ba", link.b, link.a]].map(([way, from, to]) => ({
@@ -17,11 +19,22 @@ function lookOf(link, { full, load, capacity }) {
   return load < 0.5 * capacity ? "light" : load < 0.8 * capacity ? "busy" : "crowded";
 }
 
+const nameLink = (link) => `${link.a}:${link.a_port} - ${link.b}:${link.b_port}`;
+
 function describeLink(link) {
   const loads = directionsOf(link).filter((way) => way.load !== null)
     .map((way) => `${way.from} to ${way.to}: ${way.load} of ${way.capacity} Mbit/s`);
-  return [`${link.a}:${link.a_port} - ${link.b}:${link.b_port} is ${link.state}`, link.description, ...loads]
+  return [`${nameLink(link)} is ${link.state}`, link.description, ...loads]
     .filter(Boolean).join("\n");
+}
+
+// What is amiss with it, each as its look and a sentence.
+function remarksOn(router) {
+  return [
+    ...(router.reachable ? [] : [["unreachable", `${router.name} is unreachable`]]),
+    ...(router.reachable && router.drained ? [["drained", `${router.name} is drained`]] : []),
+    ...(router.reachable ? router.loose_ports ?? [] : []).map((port) => ["loose", `${router.name}:${port} has no neighbour`]),
+  ];
 }
 
 // Pushes apart routers that are nearer than `gap`.
@@ -67,13 +80,17 @@ class LiveMap extends NetworkMap {
     const links = view.links.map((link) => [places.get(link.a), places.get(link.b)]);
     const sites = placeBySites(view.routers, links, canvas.getBoundingClientRect());
     super(canvas, { routers: view.routers.map(({ name }, i) => ({ name, at: sites[i] })), links });
-    const parallel = new Map();
-    this.strands = this.network.links.map((ends) => {
-      const lane = parallel.get(`${ends}`) ?? 0;
-      parallel.set(`${ends}`, lane + 1);
-      return { ends, lane, node: svg("g", { class: "wire" }, svg("line"), svg("line"), svg("title")) };
+    const bundles = new Map();
+    this.strandsByPort = new Map();
+    this.strands = links.map((ends, i) => {
+      const bundle = bundles.get(`${ends}`) ?? bundles.set(`${ends}`, []).get(`${ends}`);
+      const strand = { ends, bundle, lane: bundle.length, node: svg("g", { class: "wire" }, svg("line"), svg("line"), svg("title")) };
+      bundle.push(strand);
+      this.strandsByPort.set(`${ends[0]}:${view.links[i].a_port}`, strand).set(`${ends[1]}:${view.links[i].b_port}`, strand);
+      return strand;
     });
-    this.wires.replaceWith(svg("g", {}, this.strands.map((strand) => strand.node)));
+    // Paths lie under the links, so that they hide no link's state.
+    this.wires.replaceWith(this.routes, svg("g", {}, this.strands.map((strand) => strand.node)));
   }
 
   // `view` has the same routers and links as the first. Only what has changed is touched.
@@ -90,25 +107,42 @@ class LiveMap extends NetworkMap {
     });
     view.routers.forEach((router, i) => {
       const upgraded = (this.network.routers[i].upgraded = router.mode !== "legacy");
-      const looks = { upgraded, legacy: !upgraded, unreachable: !router.reachable };
+      const remarks = remarksOn(router);
+      const looks = { upgraded, legacy: !upgraded, unreachable: false, drained: false, loose: false };
+      for (const [look] of remarks) looks[look] = true;
       for (const [look, isOn] of Object.entries(looks)) this.dots[i].classList.toggle(look, isOn);
+      this.dots[i].firstChild.textContent = remarks.map(([, text]) => text).join("\n") || router.name;
     });
   }
 
+  // Its ends and its middle. Parallel links bend apart.
+  pointsOf({ ends, bundle, lane }) {
+    const [a, b] = ends.map((end) => this.at(end));
+    const length = Math.hypot(b[0] - a[0], b[1] - a[1]) || 1;
+    const bend = ((lane - (bundle.length - 1) / 2) * Math.min(LANE_WIDTH, length / 2, WIDEST_BUNDLE / bundle.length)) / length;
+    return [a, [(a[0] + b[0]) / 2 + (a[1] - b[1]) * bend, (a[1] + b[1]) / 2 + (b[0] - a[0]) * bend], b];
+  }
+
   drawStrands() {
-    for (const { ends, lane, node } of this.strands) {
-      const [a, b] = ends.map((end) => this.at(end));
-      const bend = (Math.ceil(lane / 2) * (lane % 2 ? 9 : -9)) / (Math.hypot(b[0] - a[0], b[1] - a[1]) || 1);
-      const middle = { x2: (a[0] + b[0]) / 2 + (a[1] - b[1]) * bend, y2: (a[1] + b[1]) / 2 + (b[0] - a[0]) * bend };
-      [a, b].forEach(([x1, y1], half) => fill(node.children[half], { x1, y1, ...middle }, []));
+    for (const strand of this.strands) {
+      const [a, [x2, y2], b] = this.pointsOf(strand);
+      [a, b].forEach(([x1, y1], half) => fill(strand.node.children[half], { x1, y1, x2, y2 }, []));
     }
+  }
+
+  // A band along the very links that it takes, as wide as its share.
+  drawPath({ routers, ports, share }) {
+    const strands = ports.map((port, i) => this.strandsByPort.get(`${routers[i]}:${port}`)).filter(Boolean);
+    return svg("g", { class: "band", "stroke-width": 9 + 7 * share },
+      strands.map((strand) => svg("polyline", { class: "hop", points: this.pointsOf(strand).join(" ") })));
   }
 
   draw() {
     super.draw();
-    if (this.drawnFor !== JSON.stringify(this.view)) this.drawStrands();
-    this.drawnFor = JSON.stringify(this.view);
-    const { width, height } = this.canvas.viewBox.baseVal;
+    const { width, height } = this;
+    const frame = JSON.stringify([this.view, width, height]);
+    if (this.drawnFor !== frame) this.drawStrands();
+    this.drawnFor = frame;
     const inSight = this.network.routers.map((router, i) => [router.name, ...this.at(i)])
       .filter(([, x, y]) => x >= 0 && x <= width && y >= 0 && y <= height);
     if (inSight.length > MOST_LABELS) return;
