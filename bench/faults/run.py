@@ -79,7 +79,8 @@ def print_table(scenarios: list[Path], outcomes: list[Outcome]) -> None:
         codes = [outcome.exit_code for outcome in own]
         reports = [outcome.report for outcome in own if outcome.report]
         withdrawn = sum(report["false_link_downs"] for report in reports)
-        slowest = max((report["until_delivering_ms"] or 0 for report in reports), default=0)
+        slowest = max((float("inf") if report["never_delivering"] else report["until_delivering_ms"] or 0
+                       for report in reports), default=0)
         print(f"| `{scenario.stem}` | {codes.count(0)} | {codes.count(1)} "
               f"| {len(codes) - codes.count(0) - codes.count(1)} | {withdrawn} | {slowest:.0f} |")
 

@@ -20,7 +20,7 @@ constexpr Duration kNearby = 500ms;
 
 // For each packet, the whole path last seen of its flow when going through them from `first` to `last`.
 template <typename Iterator>
-std::vector<std::optional<PathNumber>> neighbouring_paths(Iterator first, Iterator last) {
+std::vector<std::optional<PathNumber>> neighbouring_paths(Iterator first, const Iterator& last) {
   std::vector<std::optional<PathNumber>> found;
   std::unordered_map<std::uint64_t, std::optional<PathNumber>> by_flow;
   for (; first != last; ++first) {

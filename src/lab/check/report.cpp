@@ -70,6 +70,7 @@ OutagesByKind Report::outages(std::optional<Duration> EventOutcome::*measure) co
 OutagesByKind Report::disruptions() const {
   OutagesByKind kinds = outages(&EventOutcome::disruption);
   std::vector<Duration> noise;
+  noise.reserve(shams.size());
   for (const auto& [sham, disruption] : shams) noise.push_back(disruption);
   if (!noise.empty()) kinds[kShamKind] = percentiles_of(std::move(noise));
   return kinds;
