@@ -186,12 +186,12 @@ def test_a_pair_is_chosen_by_two_clicks_or_by_names_as_people_type_them(square, 
 
 def test_the_map_follows_the_window_and_the_keyboard_and_cannot_be_lost(square, browser):
     def spots():
-        return [(dot.rect["x"], dot.rect["y"]) for dot in browser.find_elements(By.CSS_SELECTOR, ".router")]
+        return browser.execute_script("""return [...document.querySelectorAll(".router")]
+            .map(({ cx, cy }) => [cx.baseVal.value, cy.baseVal.value])""")
 
     def is_whole():
         frame = browser.find_element(By.ID, "map").rect
-        return all(0 < x - frame["x"] < frame["width"] and 0 < y - frame["y"] < frame["height"]
-                   for x, y in spots())
+        return all(0 < x < frame["width"] and 0 < y < frame["height"] for x, y in spots())
 
     with test_report_page.narrowed(browser, 960):
         wait_for(lambda: test_report_page.scale_of(browser, "#map") == pytest.approx(1, 0.01), "a new layout")
