@@ -171,6 +171,19 @@ TEST_F(HeardRoute, IsJudgedAtARouterThatWasCutOffFromTheEgress) {
   EXPECT_EQ(violations(), 1);
 }
 
+// Rule T2. Both ways from c have a drained link, and that from b is the cheaper.
+TEST_F(HeardRoute, CountsADrainedRoutersDrainedLinkAsTwoDrains) {
+  take_turns(-9s, 8s);
+  hear(advertise_links(*logs['d'], 'd', 0s, "c-"), 0s);
+  hear(advertise_links(*logs['c'], 'c', 0s, "d9"), 0s);
+  hear(advertise_links(*logs['b'], 'b', 0s, "d-"), 0s);
+  ASSERT_EQ(violations(), 0);
+  hear(advertise_links(*logs['b'], 'b', 1s, "d-*"), 1s);
+  EXPECT_EQ(violations(), 1);
+  odd = {.route = "acd", .stamped = "acbd", .marked_by = 'c'};
+  EXPECT_EQ(violations(), 0);
+}
+
 // c's port to d is lower than its port to b.
 TEST_F(HeardRoute, BreaksATieByTheLowestPort) {
   take_turns(-9s, 8s);

@@ -75,6 +75,7 @@ ControlWriter& ScriptedRun::start_router(char router, Duration at, AdvertTracing
 AdvertStored ScriptedRun::advertise_links(ControlWriter& log, char router, Duration at,
                                           std::string_view change) {
   AdvertContent content;
+  content.drained = change.ends_with('*');
   for (const LinkIndex index : scenario.topology.links_of(index_of(router))) {
     const TopologyLink& link = scenario.topology.links()[index];
     const RouterIndex neighbor = link.other(index_of(router));
@@ -84,6 +85,8 @@ AdvertStored ScriptedRun::advertise_links(ControlWriter& log, char router, Durat
     if (change.empty() || index_of(change[0]) != neighbor) continue;
     if (change[1] == '!') {
       listed.condition = LinkCondition::kSuspect;
+    } else if (change[1] == '-') {
+      listed.condition = LinkCondition::kDrained;
     } else {
       listed.cost = change[1] - '0';
     }

@@ -57,8 +57,9 @@ class ScriptedRun {
   static Instant clock_at(Duration time) { return Instant((1LL << 32) * 1us - 3s + time); }
   ControlWriter& start_router(char router, Duration at,
                               AdvertTracing tracing = AdvertTracing::kStoredAndSent);
-  // The router advertises all its links. In `change`, "d9" gives the one to d that cost, and "d!" makes it
-  // suspect. Returns what another router notes when it stores that.
+  // The router advertises all its links. In `change`, "d9" gives the one to d that cost, "d!" makes it
+  // suspect, and "d-" drains it. A "*" after that drains the router. Returns what another router notes when
+  // it stores that.
   AdvertStored advertise_links(ControlWriter& log, char router, Duration at, std::string_view change = {});
 
   // It points into this object.

@@ -32,8 +32,9 @@ Listing listing_of(PortNumber port, std::span<const Advertised::Version> version
 
 CostRange price(const Listing& near, const Listing& far, CostRange drain) {
   const auto at = [&](std::uint64_t CostRange::*bound) {
-    return std::min(near.cost.*bound + std::max({near.penalty.*bound, far.penalty.*bound, drain.*bound}),
-                    kFar);
+    const std::uint64_t of_link = std::max(near.penalty.*bound, far.penalty.*bound);
+    // The router's drain adds to the link's, but to nothing worse (T2).
+    return std::min(near.cost.*bound + of_link + (of_link <= kCostOfADrain ? drain.*bound : 0), kFar);
   };
   const CostRange range{at(&CostRange::lowest), at(&CostRange::highest)};
   // An alarm that the router missed counts on top of the link's next condition (R10).
