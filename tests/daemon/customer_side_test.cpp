@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <pthread.h>
 
+#include "daemon/host/succession.hpp"
 #include "runtime/loopback.hpp"
 
 namespace plantain {
@@ -44,7 +45,8 @@ TEST(CustomerSide, AReloadThatCouldNotStartTheFollowerChangesNothing) {
     ControlPlane plane(config.router, config.paths, {}, shell, Instant::clock::now());
     const auto inbox = std::make_shared<Inbox>();
     bool has_exits = false;
-    CustomerSide customers(config);
+    Succession succession(config, false);
+    CustomerSide customers(config, succession);
     const auto nothing = [] {};
     customers.watch(inbox, plane, nothing, nothing, [&] { has_exits = true; });
 

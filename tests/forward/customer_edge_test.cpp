@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <netinet/in.h>
+#include <sys/stat.h>
 
+#include <ranges>
 #include <thread>
 
 #include "core/forward/checksum.hpp"
@@ -294,8 +296,37 @@ TEST_F(WayBack, BringsNoCopyThoughALinkOnItIsSilentForAWhile) {
   EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), back.size());
 }
 
-TEST_F(WayBack, StillBringsACopyIfItIsLongInFibre) {
-  const std::size_t copies = copies_after(0ms, 300ms, 0ms);
+struct LongWayBack : WayBack {
+  // The same, but where each link takes so long to cross.
+  std::size_t copies_over(Duration one_way) {
+    const auto run_for = [&](Duration time) {
+      for (Duration spent{}; spent < time; spent += one_way) network.cross_in(one_way);
+    };
+    for (std::size_t size = 101; size < 160; ++size) {  // The links measure themselves.
+      network.inject(1, packet_between("10.1.0.1", "10.3.0.1", size));
+      network.inject(3, packet_between("10.3.0.1", "10.1.0.1", size));
+      network.cross_in(one_way);
+    }
+    run_for(3s);
+    network.deliveries.clear();
+    network.inject(2, packet_between("10.2.0.1", "10.3.0.1"));
+    network.cross_in(one_way);
+    const Bytes back = delivered();
+    network.deliveries.clear();
+    run_for(1s);
+    network.inject(1, back);
+    run_for(4s);
+    return network.deliveries.size();
+  }
+};
+
+TEST_F(LongWayBack, BringsNoCopyThoughItIsLongInFibre) {
+  EXPECT_EQ(copies_over(100ms), 0U);
+  EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), 1U);
+}
+
+TEST_F(WayBack, StillBringsACopyIfItTakesOverASecond) {
+  const std::size_t copies = copies_after(0ms, 1300ms, 0ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copies, 0U), "copies");
 }
 
@@ -405,17 +436,175 @@ TEST(RecentDeliveries, AMiddleFragmentIsKnownByItsBytesHoweverItIsCut) {
   }
 }
 
-TEST(RecentDeliveries, StillRefuseAFreshMiddleFragmentThatSharesItsNumberAndSomeBytes) {
-  const Bytes whole = ip_packet({address("10.1.0.1"), address("10.3.0.1"), IPPROTO_UDP, 1000, 80}, 4000);
-  Bytes other = whole;
-  ++other.at(2000);
-  RecentDeliveries deliveries(1);
-  deliveries.add(whole, true);
-  std::vector<bool> is_refused;
-  for_each_fragment(other, kCustomerMtu, [&](ByteView piece) {
-    if (as_fragment(piece).value().begin != 0) is_refused.push_back(deliveries.is_handed_back(piece));
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused.at(0)), "is_refused");
+std::vector<Bytes> pieces_of(const Bytes& whole, std::size_t mtu) {
+  std::vector<Bytes> pieces;
+  for_each_fragment(whole, mtu, [&](ByteView piece) { pieces.emplace_back(piece.begin(), piece.end()); });
+  return pieces;
+}
+
+// Two hosts behind a NAT use one number, and all but their first fragments are the same bytes.
+TEST_F(Edge, AFreshDatagramArrivesInAnyOrderThoughItsLaterFragmentsWereJustDelivered) {
+  advertise(3, "10.1.0.0/16");
+  const auto pieces_from = [](std::uint16_t port, std::uint8_t ttl) {
+    const Bytes whole = ip_packet({address("10.1.0.1"), address("10.3.0.1"), IPPROTO_UDP, port, 80}, 4000);
+    return pieces_of(with_ttl(whole, ttl), kCustomerMtu);
+  };
+  for (const int ingress : {1, 3}) {
+    std::array order{0, 1, 2};
+    do {
+      network.run_for(3s);
+      for (const Bytes& piece : pieces_from(1000, 128)) ASSERT_THAT(offer(1, piece), ElementsAre(3));
+      network.deliveries.clear();
+      for (const int piece : order) {
+        network.inject(ingress, pieces_from(1001, 64).at(piece));
+        network.run_for(20ms);
+      }
+      ASSERT_EQ(network.deliveries.size(), 3U) << ingress << ": " << testing::PrintToString(order);
+
+      for (const auto& delivery : std::exchange(network.deliveries, {}))
+        network.inject(ingress, delivery.packet);
+      network.run_for(200ms);
+      for (const auto& delivery : network.deliveries) ASSERT_EQ(first_protocol(delivery.packet), IPPROTO_ICMP);
+    } while (std::ranges::next_permutation(order).found);
+  }
+}
+
+TEST_F(Edge, ALaterFragmentThatComesBackWithoutItsFirstIsDropped) {
+  advertise(3, "10.1.0.0/16");
+  for (const Bytes& piece : pieces_of(packet_between("10.1.0.1", "10.3.0.1", 4000), kCustomerMtu))
+    ASSERT_THAT(offer(1, piece), ElementsAre(3));
+  const Bytes back = delivered();
+  network.deliveries.clear();
+  for (const int ingress : {1, 3}) network.inject(ingress, back);
+  network.run_for(200ms);
+  EXPECT_THAT(network.deliveries, IsEmpty());
+  EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), 2U);
+}
+
+FileDescriptor file_of(const RecentDeliveries& deliveries) {
+  return FileDescriptor(::dup(deliveries.file().get()));
+}
+
+TEST(RecentDeliveries, TheNextLifeKnowsAllThatTheLastDidForAsLong) {
+  constexpr std::uint32_t kPackets = 300'000;  // In tables of several sizes.
+  std::optional<RecentDeliveries> last(std::in_place, 1, FileDescriptor());
+  EXPECT_FALSE(last->is_inherited());
+  for (std::uint32_t i = 0; i < kPackets; ++i) last->add(packet_from(i, 2), true);
+  FileDescriptor file = file_of(*last);
+  last.reset();
+
+  RecentDeliveries next(2, std::move(file));
+  EXPECT_TRUE(next.is_inherited());
+  const auto known = [&](std::uint8_t kind) {
+    return std::ranges::count_if(std::views::iota(0U, kPackets),
+                                 [&](std::uint32_t i) { return next.is_handed_back(packet_from(i, kind)); });
+  };
+  Instant now{1h};
+  for (unsigned tick = 0; tick < RecentDeliveries::kTicksKept; ++tick)
+    next.age(now += RecentDeliveries::kTick);
+  EXPECT_EQ(known(2), kPackets);
+  EXPECT_EQ(known(3), 0);
+  for (unsigned tick = 0; tick < 15; ++tick) next.age(now += RecentDeliveries::kTick);
+  EXPECT_EQ(known(2), 0);
+  struct stat status {};
+  ::fstat(next.file().get(), &status);
+  EXPECT_LT(status.st_blocks * 512, 64 << 10);
+}
+
+TEST(RecentDeliveries, AFileOfAnotherLayoutIsNotUsed) {
+  RecentDeliveries last(1, FileDescriptor());
+  last.add(packet_from(1, 2), true);
+  ASSERT_EQ(::pwrite(last.file().get(), "\xff", 1, 0), 1);
+  RecentDeliveries next(1, file_of(last));
+  EXPECT_FALSE(next.is_inherited());
+  EXPECT_FALSE(next.is_handed_back(packet_from(1, 2)));
+  EXPECT_FALSE(RecentDeliveries(1, make_memory_file("empty", 0)).is_inherited());
+}
+
+// Rule P8. Router 3 restarts.
+struct Restarting : Edge {
+  void hear_goodbye(int id) {
+    StaticRouter& router = network.routers[id];
+    router.routes[3].port = PortNumber::kNone;
+    router.owners.stopped.insert(RouterId{3});
+    router.owners.set_standing(RouterId{3}, {.is_expected = true});
+    network.install();
+  }
+
+  void hear_return(int id) {
+    network.routers[id].route(3, id + 1);
+    network.routers[id].owners = {};
+    network.install();
+    network.run();
+  }
+
+  void send(std::size_t size) {
+    network.inject(1, packet_between("10.1.0.1", "10.3.0.1", size));
+    network.run_for(10ms);
+  }
+
+  std::vector<std::size_t> sizes_delivered() const {
+    std::vector<std::size_t> sizes;
+    for (const auto& delivery : network.deliveries) sizes.push_back(delivery.packet.size());
+    return sizes;
+  }
+};
+
+TEST_F(Restarting, ItsPacketsWaitInTransitAndAtTheirIngressAndArriveInOrder) {
+  hear_goodbye(2);
+  send(100);
+  send(101);
+  hear_goodbye(1);
+  send(102);
+  send(103);
+  network.run_for(700ms);
+  EXPECT_THAT(network.deliveries, IsEmpty());
+  hear_return(2);
+  hear_return(1);
+  send(104);
+  EXPECT_THAT(sizes_delivered(), ElementsAre(100, 101, 102, 103, 104));
+  for (const auto& delivery : network.deliveries)
+    EXPECT_EQ(delivery.packet[ttl_offset(delivery.packet)], delivered()[ttl_offset(delivered())]);
+  EXPECT_EQ(network.at(1).counters().ports[0].packets_in.value(), 5U);
+}
+
+TEST_F(Restarting, IfItStaysAwayNobodyIsToldThatItIsUnreachable) {
+  hear_goodbye(2);
+  send(100);
+  hear_goodbye(1);
+  send(101);
+  network.run_for(830ms);
+  EXPECT_EQ(network.drops(2, PacketDrop::kNoRoute), 1U);
+  EXPECT_EQ(network.drops(1, PacketDrop::kRestarting), 1U);
+  network.routers[1].owners.set_standing(RouterId{3}, {});
+  network.install();
+  send(102);
+  EXPECT_EQ(network.drops(1, PacketDrop::kRestarting), 2U);
+  hear_return(2);
+  hear_return(1);
+  EXPECT_THAT(network.deliveries, IsEmpty());
+}
+
+TEST_F(Restarting, AReturnedPacketIsKnownHoweverLongItWaited) {
+  advertise(1, "0.0.0.0/0");
+  ASSERT_THAT(offer(2, packet_between("10.2.0.1", "10.3.0.1")), ElementsAre(3));
+  const Bytes back = delivered();
+  network.run_for(900ms);
+  hear_goodbye(1);
+  EXPECT_THAT(offer(1, back), IsEmpty());
+  network.run_for(750ms);
+  hear_return(1);
+  EXPECT_THAT(network.deliveries, IsEmpty());
+  EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), 1U);
+}
+
+TEST_F(Restarting, WhatFindsNoRoomToWaitIsDropped) {
+  hear_goodbye(1);
+  constexpr std::uint64_t kSent = 10'000;
+  for (std::uint64_t i = 0; i < kSent; ++i) network.inject(1, packet_between("10.1.0.1", "10.3.0.1", 1500));
+  const std::uint64_t held = network.at(1).counters().packets(PacketTotal::kHeld);
+  EXPECT_NEAR(held * 1500.0, 8 << 20, 200'000);
+  EXPECT_EQ(network.drops(1, PacketDrop::kRestarting), kSent - held);
 }
 
 TEST(RecentDeliveries, KnowsADatagramWholeAndInFragments) {

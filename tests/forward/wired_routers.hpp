@@ -81,6 +81,14 @@ class WiredRouters {
     }
   }
 
+  // What is under way crosses one link, which takes so long.
+  void cross_in(Duration time) {
+    flush();
+    set_time(now_ + time);
+    for (const InFlight& next : std::exchange(in_flight, {})) at(next.to).receive(next.datagram, next.tos);
+    for (const InFlight& next : std::exchange(reports_, {})) at(next.to).receive(next.datagram);
+  }
+
   // No new table comes in time for what is held.
   void give_up() { run_for(kLongestHold + 1ms); }
   void stall_for(Duration time) {

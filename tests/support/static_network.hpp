@@ -44,6 +44,7 @@ struct StaticRouter {
   PathTable paths;
   FailedLinks failed_links;
   std::shared_ptr<const EdgePolicy> edge;
+  PrefixOwners owners;
 
   void connect(const LinkSession& session) {
     ports[raw(session.port)] = {std::make_shared<LinkSession>(session), true};
@@ -78,7 +79,7 @@ struct StaticRouter {
   std::shared_ptr<const ForwardingTable> table() const {
     return std::make_shared<ForwardingTable>(ForwardingTable{
         RouterId(id), mode, std::make_shared<PortTable>(ports), std::make_shared<RouteTable>(routes),
-        std::make_shared<PrefixTable>(prefixes, RouterId(id)),
+        std::make_shared<PrefixTable>(PrefixTable(prefixes, RouterId(id)).with_owners(owners)),
         mode == Mode::kMultipath ? std::make_shared<PathTable>(paths) : nullptr,
         std::make_shared<FailedLinks>(failed_links), edge});
   }

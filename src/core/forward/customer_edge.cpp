@@ -11,11 +11,11 @@ namespace {
 
 constexpr Duration kIcmpRefill = 100ms;
 
+// None for a restart: "unreachable" would end connections that need only try again.
 std::optional<IcmpError> error_for(PacketDrop reason) {
   switch (reason) {
     case PacketDrop::kNoPrefix:
     case PacketDrop::kUnreachable:
-    case PacketDrop::kRestarting:
       return IcmpError::kNoRoute;
     case PacketDrop::kHandedBack:
       return IcmpError::kNoHost;
@@ -60,10 +60,36 @@ PacketDrop CustomerEdge::judge(ByteView packet, RouterId egress) const {
   return !fits(packet, egress) && !may_fragment(packet) ? PacketDrop::kTooBig : PacketDrop::kNone;
 }
 
+CustomerEdge::Awaited CustomerEdge::awaited_by(ByteView packet, RouterId egress, PacketDrop reason) const {
+  using enum Awaited;
+  if (reason == PacketDrop::kHandedBack)
+    return table_.edge->deliveries().awaits_first_fragment(packet) ? kFirstFragment : kNothing;
+  // A wait must not carry what the last life may have delivered past the time in which that is refused.
+  if (lacks_deliveries() && table_.prefixes->owns(destination_of(packet))) return kNothing;
+  if (reason == PacketDrop::kForeignSource) {
+    const bool lacks_own_prefixes = table_.prefixes->owners().standing_of(table_.self).groups.starting;
+    return lacks_own_prefixes && !has_come_back(packet) ? kRouter : kNothing;
+  }
+  const bool lacks_egress = reason == PacketDrop::kRestarting && egress == RouterId::kNone;
+  return lacks_egress && is_egress_coming(table_, destination_of(packet)) ? kRouter : kNothing;
+}
+
+CustomerEdge::Awaited CustomerEdge::awaited_by(ByteView packet) const {
+  const RouterId egress = table_.prefixes->egress_for_packet(packet, table_.routes_to_owners());
+  return awaited_by(packet, egress, judge(packet, egress));
+}
+
+void CustomerEdge::readmit(ByteView packet, const Send& originate) {
+  Bytes copy(packet.begin(), packet.end());
+  admit_with_care(copy, table_.prefixes->egress_for_packet(packet, table_.routes_to_owners()), originate);
+}
+
 void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, const Send& originate) {
   const std::size_t mtu = table_.largest_packet_to(egress);
   if (const PacketDrop reason = judge(packet, egress); reason != PacketDrop::kNone) {
     if (reason == PacketDrop::kUnroutable && is_for_the_link_alone(packet)) return;
+    const Awaited awaited = awaited_by(packet, egress, reason);
+    if (awaited != Awaited::kNothing && hold_(packet, awaited)) return;
     refuse(packet, reason);
     if (const auto error = error_for(reason)) tell_sender(packet, *error, mtu, originate);
     return;

@@ -16,11 +16,15 @@ namespace plantain {
 class CustomerEdge {
  public:
   using Send = std::function<void(ByteView packet, RouterId egress)>;
+  // What a packet that cannot enter yet may wait for (rule P8).
+  enum class Awaited : std::uint8_t { kNothing, kRouter, kFirstFragment };
+  // False if it cannot wait.
+  using Hold = std::function<bool(ByteView packet, Awaited awaited)>;
 
   // `table` is the forwarder's present one, with no part missing.
   CustomerEdge(const ForwardingTable& table, ForwarderShell& shell, ForwardCounters& counters,
-               PacketObserver* observer)
-      : table_(table), shell_(shell), counters_(counters), observer_(observer) {}
+               PacketObserver* observer, Hold hold)
+      : table_(table), shell_(shell), counters_(counters), observer_(observer), hold_(std::move(hold)) {}
 
   void note_new_table() { lone_.flow.forget(); }
 
@@ -31,6 +35,10 @@ class CustomerEdge {
     const bool is_lone = !packets.empty() && ip_packet_size(packets) == packets.size();
     is_lone ? admit_lone(packets, originate) : admit_several(packets, originate);
   }
+
+  // For one that was held.
+  Awaited awaited_by(ByteView packet) const;
+  void readmit(ByteView packet, const Send& originate);
 
   // A packet that has reached its egress.
   struct Leaving {
@@ -59,11 +67,17 @@ class CustomerEdge {
     return has_room ? PacketDrop::kNone : PacketDrop::kQueueFull;
   }
 
+  // For a whole IP packet that is to leave here: it seems a copy, but its first fragment may show otherwise.
+  bool awaits_first_fragment(ByteView packet, Duration delay) const {
+    return table_.edge && table_.edge->deliveries().awaits_first_fragment(packet) &&
+           has_gone_round(table_.edge->deliveries().print(packet), delay);
+  }
+
   // For a whole IP packet that is to leave here. One that has entered by another router than its source's may
   // be what this router's last life delivered. But a destination with another owner is owed a restart with no
   // loss.
   bool may_return_to_last_life(const Record& record) const {
-    return table_.prefixes->owners().start.lacks_deliveries && record.header.hops != 0 &&
+    return lacks_deliveries() && record.header.hops != 0 &&
            table_.prefixes->belongs_to_others(source_of(record.payload), record.trail[0].router) &&
            !table_.prefixes->has_another_owner(destination_of(record.payload));
   }
@@ -169,9 +183,12 @@ class CustomerEdge {
     return table_.edge->deliveries().add(packet, passes_source_check(packet));
   }
 
-  bool may_be_from_last_life(RouterId egress) const {
-    return egress == table_.self && table_.prefixes->owners().start.lacks_deliveries;
+  bool lacks_deliveries() const {
+    return table_.prefixes->owners().start.lacks_deliveries &&
+           !(table_.edge && table_.edge->deliveries().is_inherited());
   }
+
+  bool may_be_from_last_life(RouterId egress) const { return egress == table_.self && lacks_deliveries(); }
 
   bool has_come_back(ByteView packet) const {
     return table_.edge && table_.edge->deliveries().is_handed_back(packet);
@@ -187,6 +204,7 @@ class CustomerEdge {
   bool passes_source_check(ByteView packet) const;
   bool is_admitted_as_error(ByteView packet) const;
   PacketDrop judge(ByteView packet, RouterId egress) const;
+  Awaited awaited_by(ByteView packet, RouterId egress, PacketDrop reason) const;
   [[gnu::noinline]] void admit_with_care(MutableByteView packet, RouterId egress, const Send& originate);
   [[gnu::noinline]] void refuse(ByteView packet, PacketDrop reason);
   void tell_sender(ByteView packet, IcmpError error, std::size_t mtu, const Send& originate);
@@ -196,6 +214,7 @@ class CustomerEdge {
   ForwarderShell& shell_;
   ForwardCounters& counters_;
   PacketObserver* const observer_;
+  const Hold hold_;
   struct {
     LastFlow flow;
     PrefixTable::Admission found;

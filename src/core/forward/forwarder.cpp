@@ -16,6 +16,7 @@
 #include "core/forward/report_courier.hpp"
 #include "core/forward/sender_signals.hpp"
 #include "core/forward/stamping.hpp"
+#include "core/forward/waiting_room.hpp"
 #include "core/link/links.hpp"
 #include "core/wire/capabilities.hpp"
 
@@ -29,6 +30,8 @@ constexpr Duration kNotableWait = RecentDeliveries::kTick / 2;
 constexpr std::size_t kFewDatagrams = 128;
 constexpr std::size_t kMostHeldBytes = 256 << 10;
 constexpr std::size_t kMostWaitingBytes = 1 << 20;
+constexpr std::size_t kMostBytesForRouters = 8 << 20;
+constexpr Duration kLongestWaitForFragment = 100ms;
 
 // Until the first table, and for any part that a table lacks, nothing is known.
 ForwardingTable completed(ForwardingTable table) {
@@ -54,6 +57,7 @@ class Forwarder::Engine {
   void install(const ForwardingTable& table) {
     const bool same_ports = table.ports == table_.ports;
     const bool same_routes = table.routes == table_.routes && table.failed_links == table_.failed_links;
+    const bool same_reach = same_ports && same_routes && table.prefixes == table_.prefixes;
     const auto old_routes = table_.routes;
     table_ = completed(table);
     next_hop_.note_new_table();
@@ -65,6 +69,7 @@ class Forwarder::Engine {
         return table_.failed_links->contains({table_.self, port}) && !is_only_way(port, *old_routes);
       });
     }
+    if (!same_reach) review_waits_for_routers();
     review_waiting(links_.now());
     route_returned();
     held_.sift([this](Record& record, Arrival arrival, Instant /*deadline*/) {
@@ -82,11 +87,15 @@ class Forwarder::Engine {
       return now < deadline;
     });
     if (now >= waiting_due_) review_waiting(now);
+    if (now >= for_routers_.due()) review_waits_for_routers();
+    review_waits_for_fragments();
     const Instant order_due = order_.age(now, take_ordered_);
     Instant due = links_.advance();
     while (route_returned()) due = links_.advance();
-    return std::min({due, held_.empty() && waiting_.empty() ? kNever : now + kLookInterval, edge_.age(now),
-                     fragments_.age(now), order_due});
+    const bool holds_none =
+        held_.empty() && waiting_.empty() && for_routers_.empty() && for_fragments_.empty();
+    return std::min(
+        {due, holds_none ? kNever : now + kLookInterval, edge_.age(now), fragments_.age(now), order_due});
   }
 
   [[gnu::flatten]] void receive(ByteView datagrams, std::size_t segment_size, std::uint8_t tos,
@@ -159,12 +168,22 @@ class Forwarder::Engine {
       record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing);
     if (record.header.kind == RecordKind::kLinkReport) return courier_.carry(record);
     count_in(crossing.port, record.payload);
-    if (crossing.is_repair) record.header.flags |= RecordHeader::kDelayed;
+    if (crossing.is_repair || is_long_in_fibre(record, crossing.port))
+      record.header.flags |= RecordHeader::kDelayed;
     if (const Duration wait = crossing.repair_delay + (may_hold ? input_wait_ : 0ns); wait > 0ns)
       record.header.add_wait(wait);
     signal_if_due(record);
     if (is_steerable(record)) steer(record, PacketTotal::kStampedInTransit);
     forward(record, {crossing.port, Downgrade{record.header.mark}});
+  }
+
+  Duration round_trip_by(PortNumber port) const {
+    return 1us * links_.figures(port)->gauges(LinkGauge::kRoundTripMicroseconds);
+  }
+
+  // Rule P3. No field adds lengths up, so the n-th link may take only an n-th of what the first may.
+  bool is_long_in_fibre(const Record& record, PortNumber port) const {
+    return record.header.hops * round_trip_by(port) >= kNotableWait;
   }
 
   static bool is_ipv4_fragment(const Record& record) {
@@ -174,9 +193,8 @@ class Forwarder::Engine {
 
   [[gnu::noinline]] void keep_in_order(ByteView bytes, Crossing crossing, Duration waited) {
     crossing.repair_delay += input_wait_;
-    const Duration round_trip =
-        1us * links_.figures(crossing.port)->gauges(LinkGauge::kRoundTripMicroseconds);
-    order_.hold(bytes, crossing, !is_short_of_memory_, links_.now(), take_ordered_, waited, round_trip);
+    order_.hold(bytes, crossing, !is_short_of_memory_, links_.now(), take_ordered_, waited,
+                round_trip_by(crossing.port));
   }
 
   void count_in(PortNumber port, ByteView packet) {
@@ -375,6 +393,8 @@ class Forwarder::Engine {
       decision = *onward;
     } else if (decision.drop == PacketDrop::kTrail && hold(record, arrival)) {
       return;
+    } else if (awaits_router(record, decision) && wait_in(for_routers_, record, arrival)) {
+      return;
     } else if (!table_.sampled_ports.empty()) [[unlikely]] {
       sample_for(decision.port, record);
     }
@@ -394,6 +414,69 @@ class Forwarder::Engine {
     const bool is_held = held_.add(record, arrival);
     counters_.packets[PacketTotal::kHeld].add(is_held);
     return is_held;
+  }
+
+  // Rule P8.
+  [[gnu::noinline]] bool wait_in(WaitingRoom& room, Record record, Arrival arrival) {
+    const bool is_held = !is_short_of_memory_ && room.add(record, arrival, links_.now());
+    counters_.packets[PacketTotal::kHeld].add(is_held);
+    return is_held;
+  }
+
+  // Its record has no address, by which it is known to be still outside.
+  bool wait_to_enter(ByteView packet, CustomerEdge::Awaited awaited) {
+    Record record{{.size = static_cast<std::uint16_t>(sizeof(RecordHeader) + packet.size())}, {}, packet};
+    record.header.add_wait(input_wait_);
+    return packet.size() <= kLargestJumbo &&
+           wait_in(awaited == CustomerEdge::Awaited::kRouter ? for_routers_ : for_fragments_, record, {});
+  }
+
+  static bool has_entered(const Record& record) {
+    return record.header.hops != 0 || record.header.to_router != RouterId::kNone;
+  }
+
+  void enter_after_wait(const Record& record) {
+    input_wait_ = record.header.waited * RecordHeader::kWaitedUnit;
+    edge_.readmit(record.payload,
+                  [this](ByteView packet, RouterId egress) { originate_packet(packet, egress); });
+    input_wait_ = 0ns;
+  }
+
+  bool awaits_router(const Record& record, Decision decision) const {
+    return (decision.drop == PacketDrop::kNoRoute || decision.drop == PacketDrop::kPortDown) &&
+           is_way_coming(table_, record.header.egress);
+  }
+
+  void review_waits_for_routers() {
+    for_routers_.review(
+        links_.now(),
+        [this](Record& record) {
+          return has_entered(record) ? awaits_router(record, next_hop_.decide(record))
+                                     : edge_.awaited_by(record.payload) == CustomerEdge::Awaited::kRouter;
+        },
+        [this](Record& record, Arrival arrival) {
+          has_entered(record) ? route(record, arrival) : enter_after_wait(record);
+        });
+  }
+
+  bool awaits_first_fragment(const Record& record) const {
+    return may_be_fragment(record.payload) &&
+           edge_.awaits_first_fragment(record.payload,
+                                       record.header.hops != 0 ? delay_of(record.header) : 0ns);
+  }
+
+  // Any worker may have read the first fragment.
+  void review_waits_for_fragments() {
+    for_fragments_.review(
+        links_.now(),
+        [this](const Record& record) {
+          return has_entered(record)
+                     ? awaits_first_fragment(record)
+                     : edge_.awaited_by(record.payload) == CustomerEdge::Awaited::kFirstFragment;
+        },
+        [this](Record& record, Arrival arrival) {
+          has_entered(record) ? conclude(record, arrival, {}) : enter_after_wait(record);
+        });
   }
 
   // Rule P6. Its ingress had not yet heard of a router that takes less. Null if it has gone on in pieces.
@@ -458,6 +541,7 @@ class Forwarder::Engine {
       } else if (edge_.may_return_to_last_life(record)) {
         decision.drop = PacketDrop::kRestarting;
       } else {
+        if (awaits_first_fragment(record) && wait_in(for_fragments_, record, arrival)) return;
         if (departures_.add(record, arrival)) deliver_departures();
         return;
       }
@@ -609,6 +693,8 @@ class Forwarder::Engine {
   ReportCourier courier_{table_, links_, next_hop_};
   HeldPackets held_{kMostHeldBytes};
   HeldPackets waiting_{kMostWaitingBytes};
+  WaitingRoom for_routers_{kMostBytesForRouters, WaitingRoom::kLongestInAll};
+  WaitingRoom for_fragments_{kMostWaitingBytes, kLongestWaitForFragment};
   unsigned packets_to_sample_ = 1;
   unsigned routed_to_sample_ = 1;
   Instant waiting_due_ = kNever;
@@ -622,7 +708,8 @@ class Forwarder::Engine {
   SenderSignals signals_;
   // With their egresses. They leave later, since one may arise while the held packets are being sifted.
   std::vector<std::pair<RouterId, Bytes>> errors_;
-  CustomerEdge edge_{table_, shell_, counters_, settings_.observer};
+  CustomerEdge edge_{table_, shell_, counters_, settings_.observer,
+                     std::bind_front(&Engine::wait_to_enter, this)};
 };
 
 Forwarder::Forwarder(ForwarderSettings settings, ForwarderShell& shell)

@@ -30,4 +30,17 @@ PacketDrop why_no_egress(const ForwardingTable& table, const IpAddress& destinat
   return standing.groups.awaited || !owners.is_settled() ? PacketDrop::kRestarting : PacketDrop::kNoPrefix;
 }
 
+bool is_egress_coming(const ForwardingTable& table, const IpAddress& destination) {
+  const PrefixOwners& owners = table.prefixes->owners();
+  const RouterId owner = intended_egress(*table.prefixes, destination);
+  return owners.start.is_waiting || owners.standing_of(owner).is_expected || !owners.stopped.contains(owner);
+}
+
+// A neighbour's session ends with its goodbye, which may be before the routes have changed.
+bool is_way_coming(const ForwardingTable& table, RouterId egress) {
+  const PrefixOwners& owners = table.prefixes->owners();
+  return owners.standing_of(egress).is_expected ||
+         (owners.stopped.contains(egress) && reaches(*table.routes, egress));
+}
+
 }  // namespace plantain

@@ -24,6 +24,8 @@ constexpr std::size_t buckets_in(unsigned table) {
   return std::size_t{1} << (table < kFirstBits.size() ? kFirstBits[table] : table + 15);
 }
 
+constexpr std::size_t bytes_in(unsigned table) { return buckets_in(table) * kCacheLine; }
+
 // A full bucket spills into the next. So many are full in a row when a small table is about 40% full, and a
 // large one 60%.
 constexpr unsigned longest_chain(unsigned table) { return table < 2 ? 4 : 16; }
@@ -50,12 +52,64 @@ struct Place {
   unsigned step = 0;  // Buckets beyond the print's own.
 };
 
+bool is_later_ipv4_fragment(ByteView packet) {
+  return may_be_fragment(packet) && is_ipv4(packet) && is_later_fragment(packet);
+}
+
+// Stands for the fragments of a datagram that enter with this one's TTL, or that leave with it.
+std::uint64_t voucher_for(ByteView fragment, std::uint64_t seed, bool is_leaving) {
+  return siblings_print(fragment, seed + 1 + fragment[ttl_offset(fragment)] + (is_leaving ? 256 : 0));
+}
+
 }  // namespace
 
 struct RecentDeliveries::Bucket {
   std::array<Entry, kBucketSize> entries;
   Tick spilt;  // When an entry last went past it.
 };
+
+RecentDeliveries::RecentDeliveries(std::uint64_t seed) : seed_(seed) {}
+
+RecentDeliveries::RecentDeliveries(std::uint64_t seed, FileDescriptor last_lifes) : seed_(seed) {
+  static_assert(sizeof(State) <= bytes_in(0));
+  is_inherited_ = inherit(std::move(last_lifes));
+  if (is_inherited_) return;
+  file_ = make_memory_file("plantain-deliveries", 2 * bytes_in(kTables - 1));
+  if (!file_) return;
+  shared_state_ = std::make_unique<SharedPages>(file_, 0, sizeof(State));
+  state_ = new (shared_state_->data()) State{.seed = seed};
+}
+
+bool RecentDeliveries::inherit(FileDescriptor file) {
+  if (size_of_file(file) != 2 * bytes_in(kTables - 1)) return false;
+  auto pages = std::make_unique<SharedPages>(file, 0, sizeof(State));
+  if (load<std::uint64_t>(pages->data()) != kLayout) return false;
+  file_ = std::move(file);
+  shared_state_ = std::move(pages);
+  state_ = reinterpret_cast<State*>(shared_state_->data());
+  seed_ = state_->seed;
+  for (unsigned table = 0; table < state_->tables_made; ++table) {
+    // The last life may have ended between taking one out of use and emptying it.
+    if (state_->newest_in[table] == 0) {
+      SharedPages(file_, bytes_in(table), bytes_in(table)).give_back();
+    } else {
+      map(table);
+    }
+  }
+  return true;
+}
+
+void RecentDeliveries::map(unsigned table) {
+  Table& chosen = tables_[table];
+  if (file_) {
+    chosen.shared = std::make_unique<SharedPages>(file_, bytes_in(table), bytes_in(table));
+  } else {
+    chosen.memory = std::make_unique<ScratchBuffer>(bytes_in(table));
+    chosen.memory->prefer_huge_pages();
+  }
+  chosen.mask = buckets_in(table) - 1;
+  chosen.buckets = reinterpret_cast<Bucket*>(file_ ? chosen.shared->data() : chosen.memory->data());
+}
 
 RecentDeliveries::Bucket& RecentDeliveries::bucket(unsigned table, std::uint64_t index) const {
   static_assert(sizeof(Bucket) == kCacheLine);
@@ -64,8 +118,8 @@ RecentDeliveries::Bucket& RecentDeliveries::bucket(unsigned table, std::uint64_t
 
 template <typename Visit>
 void RecentDeliveries::for_each_table_in_use(Visit visit) const {
-  for (unsigned table = 0, made = tables_made_; table < made; ++table) {
-    if (tables_[table].newest != 0) visit(table);
+  for (unsigned table = 0, made = state_->tables_made; table < made; ++table) {
+    if (state_->newest_in[table] != 0) visit(table);
   }
 }
 
@@ -114,14 +168,11 @@ void RecentDeliveries::note_now_in(Tick& latest) const {
 [[gnu::noinline]] void RecentDeliveries::take_into_use(unsigned table) {
   Table& chosen = tables_[table];
   const std::scoped_lock lock(chosen.mutex);
-  if (!chosen.memory) {
-    chosen.memory = std::make_unique<ScratchBuffer>(buckets_in(table) * sizeof(Bucket));
-    chosen.memory->prefer_huge_pages();
-    chosen.mask = buckets_in(table) - 1;
-    chosen.buckets = reinterpret_cast<Bucket*>(chosen.memory->data());
-    for (unsigned made = tables_made_; made <= table;) tables_made_.compare_exchange_weak(made, table + 1);
-  }
-  note_now_in(chosen.newest);
+  if (chosen.buckets == nullptr) map(table);
+  if (chosen.shared && state_->newest_in[table] == 0) chosen.shared->prefer_huge_pages();
+  for (unsigned made = state_->tables_made; made <= table;)
+    state_->tables_made.compare_exchange_weak(made, table + 1);
+  note_now_in(state_->newest_in[table]);
 }
 
 // A lower TTL gets an entry of its own, so that it does not keep a higher one alive. But no print gets a
@@ -131,8 +182,8 @@ bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, std::uint8_t 
     return is_fresh(tick_in(entry)) ? ttl_in(entry) : std::uint8_t{0};
   };
   for (;;) {
-    const Clock now = clock_;
-    if (!renew(tables_[table].newest)) take_into_use(table);
+    const Clock now = state_->clock;
+    if (!renew(state_->newest_in[table])) take_into_use(table);
     Place place;
     unsigned entries = 0;
     for_each_entry_of(print, table, [&](const Place& own) {
@@ -162,18 +213,18 @@ bool RecentDeliveries::put_in(unsigned table, std::uint64_t print, std::uint8_t 
 
 [[gnu::noinline]] bool RecentDeliveries::has_room_for(unsigned table) {
   const std::scoped_lock lock(tables_[table].mutex);
-  return tables_[table].memory || has_memory_to_spare(buckets_in(table) * sizeof(Bucket));
+  return tables_[table].memory || state_->newest_in[table] != 0 || has_memory_to_spare(bytes_in(table));
 }
 
 [[gnu::flatten]] bool RecentDeliveries::put(std::uint64_t print, std::uint8_t ttl) {
-  for (unsigned table = filling_; !put_in(table, print, ttl) && table + 1 < kTables;) {
-    unsigned next = std::min(successor_of(table, ticks_filling_), kTables - 1);
+  for (unsigned table = state_->filling; !put_in(table, print, ttl) && table + 1 < kTables;) {
+    unsigned next = std::min(successor_of(table, state_->ticks_filling), kTables - 1);
     while (next > table && !has_room_for(next)) --next;
     if (next == table) return false;
-    ticks_filling_ = 0;
-    if (filling_.compare_exchange_strong(table, next)) table = next;
+    state_->ticks_filling = 0;
+    if (state_->filling.compare_exchange_strong(table, next)) table = next;
   }
-  note_now_in(newest_);  // Last, so that age() is called until every table is out of use.
+  note_now_in(state_->newest);  // Last, so that age() is called until every table is out of use.
   return true;
 }
 
@@ -191,7 +242,7 @@ bool RecentDeliveries::add(const PrintedPacket& packet, bool may_enter_here) {
   const std::uint8_t ttl = packet.bytes[ttl_offset(packet.bytes)];
   if (!put(packet.print, ttl)) return false;
   if (!may_enter_here) return true;
-  note_now_in(newest_admissible_);
+  note_now_in(state_->newest_admissible);
   const std::optional<std::uint64_t> datagram = datagram_print(packet.bytes, seed_);
   if (!datagram) return true;
   for (std::size_t n = 0; const auto middle = middle_print(packet.bytes, *datagram, n); ++n) {
@@ -212,37 +263,48 @@ int RecentDeliveries::recognise(const PrintedPacket& packet, Duration delay) {
   return ttl;
 }
 
-// A middle IPv4 fragment that was cut anew shares only a few bytes with what was delivered, and so may a
-// fresh one. A first or last fragment that is fresh therefore vouches for those that follow with its TTL.
+// A later IPv4 fragment that was cut anew shares only a few bytes with what was delivered, and so may a fresh
+// one. A first or last fragment that is fresh therefore vouches for the others that have its TTL.
 bool RecentDeliveries::is_handed_back(const PrintedPacket& packet) {
   const ByteView bytes = packet.bytes;
   const std::uint8_t ttl = bytes[ttl_offset(bytes)];
   const auto datagram = may_be_fragment(bytes) ? datagram_print(bytes, seed_) : std::nullopt;
   if (!datagram) return recognise(packet) >= ttl;
-  const std::uint64_t voucher = siblings_print(bytes, *datagram + ttl);
+  const std::uint64_t voucher = voucher_for(bytes, seed_, false);
+  const bool is_first = !is_later_fragment(bytes);
   const std::optional<std::uint64_t> tail = tail_print(bytes, *datagram);
-  if (is_later_fragment(bytes) && !tail)
-    return highest_ttl(middle_print(bytes, *datagram, 0).value_or(*datagram)) >= ttl &&
-           highest_ttl(voucher) < 0;
-  const bool is_back = (tail ? highest_ttl(*tail) : recognise(packet)) >= ttl;
-  if (!is_back) put(voucher, ttl);
-  return is_back;
+  const int known = is_first
+                        ? recognise(packet)
+                        : highest_ttl(tail ? *tail : middle_print(bytes, *datagram, 0).value_or(*datagram));
+  if (known < ttl && (is_first || tail)) put(voucher, ttl);
+  return known >= ttl && (is_first || highest_ttl(voucher) < 0);
 }
 
 unsigned RecentDeliveries::fall_in_ttl(const PrintedPacket& packet, Duration delay) {
-  return std::max(recognise(packet, delay) - packet.bytes[ttl_offset(packet.bytes)], 0);
+  const ByteView bytes = packet.bytes;
+  const std::uint8_t ttl = bytes[ttl_offset(bytes)];
+  const unsigned fall = std::max(recognise(packet, delay) - ttl, 0);
+  if (!may_be_fragment(bytes) || !is_ipv4(bytes)) return fall;
+  const std::uint64_t voucher = voucher_for(bytes, seed_, true);
+  if (is_later_fragment(bytes)) return fall > 0 && highest_ttl(voucher) < 0 ? fall : 0;
+  if (fall == 0) put(voucher, ttl);
+  return fall;
+}
+
+bool RecentDeliveries::awaits_first_fragment(ByteView packet) const {
+  return is_later_ipv4_fragment(packet) && highest_ttl(siblings_print(packet, seed_)) < 0;
 }
 
 // By a sample: the first of which the present rate would fill under a quarter.
 unsigned RecentDeliveries::smallest_to_replace(unsigned table) const {
-  if (table == 0 || tables_[table].newest == 0) return 0;
+  if (table == 0 || state_->newest_in[table] == 0) return 0;
   const Clock lately{present_tick(), kSampledTicks};
   std::size_t entries = 0;
   for (std::size_t index = 0; index < kSampledBuckets; ++index) {
     for (Entry& slot : bucket(table, index).entries)
       entries += is_recent(tick_in(std::atomic_ref(slot).load()), lately);
   }
-  entries *= buckets_in(table) / kSampledBuckets * clock_.load().ticks_kept / kSampledTicks;
+  entries *= buckets_in(table) / kSampledBuckets * state_->clock.load().ticks_kept / kSampledTicks;
   unsigned smaller = 0;
   while (smaller < table && 4 * entries > buckets_in(smaller) * kBucketSize) ++smaller;
   return smaller;
@@ -261,25 +323,26 @@ void RecentDeliveries::erase_old(unsigned table, std::size_t first_bucket, std::
 
 void RecentDeliveries::tidy(unsigned table) {
   Table& chosen = tables_[table];
-  std::uint16_t newest = chosen.newest;
+  std::uint16_t newest = state_->newest_in[table];
   if (newest == 0) return;
   erase_old(table, present_tick() / 2 % kSweepTicks, kSweepTicks);
   if (is_recent(newest)) return;
   const std::scoped_lock lock(chosen.mutex);
-  if (chosen.newest.compare_exchange_strong(newest, 0) && !chosen.memory->give_back()) erase_old(table, 0, 1);
+  if (!state_->newest_in[table].compare_exchange_strong(newest, 0)) return;
+  if (!(chosen.shared ? chosen.shared->give_back() : chosen.memory->give_back())) erase_old(table, 0, 1);
 }
 
 void RecentDeliveries::age(Instant now, Duration lag) {
   Instant due = next_tick_;
   if (now < due || !next_tick_.compare_exchange_strong(due, now + kTick)) return;
-  const Clock clock = clock_;
+  const Clock clock = state_->clock;
   const unsigned wanted = kAllTicks + (std::clamp(lag, Duration{}, kLongestLag) + kTick - 1ns) / kTick;
   // No faster than time passes, so that what has been forgotten stays so.
-  clock_ = {std::uint16_t(clock.tick + 2), std::uint16_t(std::min(wanted, clock.ticks_kept + 1U))};
-  for (unsigned table = 0; table < tables_made_; ++table) tidy(table);
+  state_->clock = {std::uint16_t(clock.tick + 2), std::uint16_t(std::min(wanted, clock.ticks_kept + 1U))};
+  for (unsigned table = 0; table < state_->tables_made; ++table) tidy(table);
   // A table that has just taken over does not yet hold a whole sample.
-  if (unsigned table = filling_; ++ticks_filling_ > kSampledTicks || empty())
-    filling_.compare_exchange_strong(table, smallest_to_replace(table));
+  if (unsigned table = state_->filling; ++state_->ticks_filling > kSampledTicks || empty())
+    state_->filling.compare_exchange_strong(table, smallest_to_replace(table));
 }
 
 }  // namespace plantain

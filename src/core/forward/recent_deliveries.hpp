@@ -4,6 +4,7 @@
 // With each packet's print goes its TTL. That tells a packet that has come back, whose TTL can only have
 // fallen, from its sender's exact repeat. It grows and shrinks with the rate, and forgets nothing early.
 // At a steady rate one table is in use, and a packet touches one cache line of it.
+// It may lie in a file in memory, which is sound at every instant, so that it outlasts a crash.
 #pragma once
 
 #include <array>
@@ -14,6 +15,7 @@
 
 #include "common/base/bytes.hpp"
 #include "common/base/pages.hpp"
+#include "common/base/shared_pages.hpp"
 #include "common/base/time.hpp"
 
 namespace plantain {
@@ -34,9 +36,18 @@ class RecentDeliveries {
   static constexpr Duration kLongestLag = 1500ms;
 
   // `seed` keeps strangers from choosing packets that collide.
-  explicit RecentDeliveries(std::uint64_t seed) : seed_(seed) {}
+  explicit RecentDeliveries(std::uint64_t seed);
+  // It lies in a file, if the host allows that. It goes on from `last_lifes`, if that is such a file of this
+  // layout; the time between the two lives counts as a stall.
+  RecentDeliveries(std::uint64_t seed, FileDescriptor last_lifes);
 
-  bool empty() const { return !is_recent(newest_); }
+  const FileDescriptor& file() const { return file_; }
+  bool is_inherited() const { return is_inherited_; }
+  // Only kept, for the next life: the router has read all packets that came before this.
+  void note_inputs_read_until(Instant time) { state_->read_until.store(time, std::memory_order_relaxed); }
+  Instant inputs_read_until() const { return state_->read_until; }
+
+  bool empty() const { return !is_recent(state_->newest); }
   PrintedPacket print(ByteView packet) const;
   // Also starts to fetch their places from memory, so other work should come before their use.
   template <typename View>
@@ -50,11 +61,14 @@ class RecentDeliveries {
   bool add(const PrintedPacket& packet, bool may_enter_here);
   bool add(ByteView packet, bool may_enter_here) { return add(print(packet), may_enter_here); }
   // For a packet that a customer hands in.
-  bool may_any_enter_here() const { return is_fresh(newest_admissible_); }
+  bool may_any_enter_here() const { return is_fresh(state_->newest_admissible); }
   bool is_handed_back(const PrintedPacket& packet);
   bool is_handed_back(ByteView packet) { return may_any_enter_here() && is_handed_back(print(packet)); }
   // For one that is about to be delivered: by how much its TTL is lower than when it last was, if at all.
   unsigned fall_in_ttl(const PrintedPacket& packet, Duration delay = {});
+  // For a packet that either of those takes for a copy. A later IPv4 fragment can be the very bytes of
+  // another datagram's, so its first fragment may yet show that it is fresh.
+  bool awaits_first_fragment(ByteView packet) const;
   // A stall counts as one tick, so what came back during it is still known afterwards. What came back up to
   // `lag` ago may yet be unread, so all is kept that much longer.
   void age(Instant now, Duration lag = {});
@@ -70,24 +84,40 @@ class RecentDeliveries {
   struct Table {
     Bucket* buckets = nullptr;
     std::size_t mask = 0;
-    Tick newest = 0;   // 0 while it is out of use.
     std::mutex mutex;  // Held to take it into use, and out of use.
+    // One of these, once it has been used.
     std::unique_ptr<ScratchBuffer> memory;
+    std::unique_ptr<SharedPages> shared;
   };
   static constexpr unsigned kTables = 14;  // The last has room for a billion, which no router delivers.
+  // Raise the last byte with any change to State, the tables, or how prints are made.
+  static constexpr std::uint64_t kLayout = 0x706c'616e'7461'6901;
+  // The start of the file. A table lies as far into it as it is long.
+  struct State {
+    std::uint64_t layout = kLayout;
+    std::uint64_t seed = 0;
+    std::array<Tick, kTables> newest_in{};  // 0 while the table is out of use.
+    std::atomic<unsigned> tables_made = 0;  // None from here on is in use.
+    std::atomic<unsigned> filling = 0;
+    std::atomic<unsigned> ticks_filling = 0;
+    std::atomic<Clock> clock{{1, kTicksKept + kTicksForDelays}};
+    Tick newest = 0;
+    Tick newest_admissible = 0;
+    alignas(64) std::atomic<Instant> read_until{};  // Another thread writes it.
+  };
 
   // The rotation makes "never" seem very old.
   static bool is_recent(std::uint16_t tick, Clock clock) {
     return std::rotr<std::uint16_t>(clock.tick - tick, 1) <= clock.ticks_kept;
   }
-  bool is_recent(std::uint16_t tick) const { return is_recent(tick, clock_); }
+  bool is_recent(std::uint16_t tick) const { return is_recent(tick, state_->clock); }
   // Recent enough for a packet that has waited so long.
   bool is_fresh(std::uint16_t tick, Duration delay = {}) const {
-    const Clock clock = clock_;
+    const Clock clock = state_->clock;
     const auto ticks_spare = (kLongestDelay - std::min(delay, kLongestDelay)) / kTick;
     return is_recent(tick, {clock.tick, std::uint16_t(clock.ticks_kept - ticks_spare)});
   }
-  std::uint16_t present_tick() const { return clock_.load().tick; }
+  std::uint16_t present_tick() const { return state_->clock.load().tick; }
   Bucket& bucket(unsigned table, std::uint64_t index) const;
   template <typename Visit>
   void for_each_table_in_use(Visit visit) const;
@@ -96,6 +126,8 @@ class RecentDeliveries {
   void prefetch(std::span<const std::uint64_t> prints) const;
   bool renew(Tick& latest) const;
   void note_now_in(Tick& latest) const;
+  bool inherit(FileDescriptor file);
+  void map(unsigned table);
   void take_into_use(unsigned table);
   bool has_room_for(unsigned table);
   bool put(std::uint64_t print, std::uint8_t ttl);
@@ -107,15 +139,14 @@ class RecentDeliveries {
   void erase_old(unsigned table, std::size_t first_bucket, std::size_t step);
   void tidy(unsigned table);
 
+  State own_state_;
+  State* state_ = &own_state_;  // Or in the file.
   std::uint64_t seed_;
+  FileDescriptor file_;
+  std::unique_ptr<SharedPages> shared_state_;
+  bool is_inherited_ = false;
   // From small to large. When the one that is being filled overflows, a larger takes over.
   std::array<Table, kTables> tables_;
-  std::atomic<unsigned> tables_made_ = 0;  // None from here on is in use.
-  std::atomic<unsigned> filling_ = 0;
-  std::atomic<unsigned> ticks_filling_ = 0;
-  std::atomic<Clock> clock_{{1, kTicksKept + kTicksForDelays}};
-  Tick newest_ = 0;
-  Tick newest_admissible_ = 0;
   std::atomic<Instant> next_tick_{};
 };
 

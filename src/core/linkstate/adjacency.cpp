@@ -26,6 +26,8 @@ constexpr Duration kBetweenRestingBeats = 1s;
 constexpr Duration kRestingBeatIsMissed = 1250ms;
 constexpr Duration kPulsesKeepSession = 2s;
 constexpr Duration kShowDigestInterval = 1s;
+// No packet that the neighbour delivered before then can still come back (rule P3).
+constexpr Duration kLongDown = 2s;
 
 }  // namespace
 
@@ -41,8 +43,11 @@ std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endp
     session_->round_trip = std::min(session_->round_trip, round_trip);
     session_->flooder.on_handshake(round_trip);
   }
-  const Handshake::Outcome outcome =
+  Handshake::Outcome outcome =
       handshake_.receive(hello, session_ ? &session_->channel.remote() : nullptr, carrier_, now);
+  if (outcome.reply)
+    outcome.reply->was_long_down =
+        !session_ && report_.neighbor != RouterId::kNone && now >= since() + kLongDown;
   if (outcome.reply && hello.stage != HelloStage::kConfirm) send_hello(*outcome.reply, sender);
   if (session_ && session_->key_check.hear(hello, session_->channel.local())) return std::nullopt;
   if (outcome.is_from_twin) {
@@ -93,6 +98,7 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
                   std::exchange(sightings_, {})),
       Flooder(timers.beat, outcome.round_trip, capabilities), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
+  session_->was_long_down = hello.was_long_down;
   // A neighbour that states no digest would count such a hello as a replay.
   if (hello.database_digest != 0) session_->show_digest_at = now + kShowDigestInterval;
   if (outcome.early_keys) session_->agreement.begin_with(*outcome.early_keys);

@@ -97,6 +97,8 @@ class Adjacency {
   bool knew_an_earlier_life() const {
     return session_ && session_->neighbor.same_wiring && !session_->same_wiring;
   }
+  // And that may have been so lately that what it delivered can still come back (rule P3).
+  bool knew_a_recent_life() const { return knew_an_earlier_life() && !session_->was_long_down; }
   LinkTerms terms() const;
   std::optional<AdvertLink> advertised() const;
   PortReport report() const;
@@ -129,6 +131,7 @@ class Adjacency {
     Duration lateness_allowed_for{};  // By the verdict of silence.
     std::uint8_t lateness = 0;        // The step of this router's workers.
     bool same_wiring = false;
+    bool was_long_down = false;  // As the neighbour says.
     bool lacks_common_keys = false;
     bool synced = false;
     bool status_due = false;

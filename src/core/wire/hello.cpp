@@ -20,6 +20,7 @@ constexpr std::uint8_t kDemandsEncryption = 1;
 constexpr std::uint8_t kWantsLocators = 2;
 constexpr std::uint8_t kDigestFollows = 4;
 constexpr std::uint8_t kPublicKeyFollows = 8;
+constexpr std::uint8_t kWasLongDown = 128;
 
 // Hellos come before any session, so their tag must need no nonce.
 std::array<std::uint8_t, kTagSize> keyed_hash(ByteView message, const SharedKey& key) {
@@ -41,10 +42,10 @@ Bytes encode_hello(const Hello& hello, const SharedKey& key) {
   append(datagram, DatagramHeader{.kind = DatagramKind::kHello, .key = key.id, .to_port = hello.to_port},
          hello.stage, hello.sender.port, hello.sender.router, hello.sender.nonce, hello.echoed_nonce,
          hello.mtu, hello.sender.capabilities, hello.stamp, hello.echoed_stamp);
-  const std::uint8_t flags = (hello.sender.demands_encryption ? kDemandsEncryption : 0) |
-                             (hello.sender.wants_locators ? kWantsLocators : 0) |
-                             (hello.database_digest != 0 ? kDigestFollows : 0) |
-                             (hello.public_key ? kPublicKeyFollows : 0);
+  const std::uint8_t flags =
+      (hello.sender.demands_encryption ? kDemandsEncryption : 0) |
+      (hello.sender.wants_locators ? kWantsLocators : 0) | (hello.database_digest != 0 ? kDigestFollows : 0) |
+      (hello.public_key ? kPublicKeyFollows : 0) | (hello.was_long_down ? kWasLongDown : 0);
   if (flags != 0) append(datagram, kFlagsFollow, flags);
   if (hello.database_digest != 0) append(datagram, hello.database_digest);
   if (hello.public_key) append(datagram, *hello.public_key);
@@ -77,6 +78,7 @@ std::optional<Hello> decode_hello(ByteView datagram) {
       (hello.sender.capabilities & kCanEncrypt) != 0 && (flags & kDemandsEncryption) != 0;
   hello.sender.wants_locators =
       (hello.sender.capabilities & kSendsLocators) != 0 && (flags & kWantsLocators) != 0;
+  hello.was_long_down = (flags & kWasLongDown) != 0;
   if ((flags & kDigestFollows) != 0) hello.database_digest = reader.read<std::uint64_t>();
   if ((flags & kPublicKeyFollows) != 0) hello.public_key = reader.read<PublicKey>();
   if (hello.stage < HelloStage::kOffer || hello.stage > HelloStage::kConfirm ||

@@ -52,6 +52,7 @@ struct Hello {
   // The sender's, or 0. By it, routers that lack the link's key know a hello of their own network.
   std::uint64_t database_digest = 0;
   std::optional<PublicKey> public_key;  // For early keys (rule S9).
+  bool was_long_down = false;           // The link, at the sender (rule T9).
 };
 
 inline constexpr std::uint16_t kMinMtu = 1280;

@@ -1,19 +1,13 @@
 #include "daemon/host/customer_side.hpp"
 
-#include <sodium.h>
 #include <spdlog/spdlog.h>
 
+#include "daemon/host/succession.hpp"
 #include "daemon/host/table_follower.hpp"
 #include "daemon/host/table_installer.hpp"
 
 namespace plantain {
 namespace {
-
-std::uint64_t random_seed() {
-  std::uint64_t seed = 0;
-  randombytes_buf(&seed, sizeof seed);
-  return seed;
-}
 
 // A network's first address is seldom a host's, and says which router speaks.
 void add_icmp_sources(const PrefixSet& prefixes, std::vector<IpAddress>& sources) {
@@ -50,13 +44,14 @@ KernelSettings tables_of(const RouterConfig& config) {
 
 }  // namespace
 
-CustomerSide::CustomerSide(const RouterConfig& config)
+CustomerSide::CustomerSide(const RouterConfig& config, Succession& succession)
     : id_(config.router.id),
-      device_(config.access.tun.empty() ? nullptr
-                                        : std::make_shared<TunDevice>(config.access.tun, config.workers)),
+      device_(config.access.tun.empty()
+                  ? nullptr
+                  : std::make_shared<TunDevice>(config.access.tun, config.workers, succession.take_device())),
       device_prefixes_(config.access.tun_prefixes),
       table_(config.advertise_table),
-      deliveries_(std::make_shared<RecentDeliveries>(random_seed())),
+      deliveries_(succession.deliveries()),
       kernel_(config.kernel),
       exits_(kernel_.follow_table ? std::make_shared<ExitTable>() : nullptr) {
   set_device_mtu(config);

@@ -13,13 +13,14 @@
 namespace plantain {
 
 class ExitTable;
+class Succession;
 class TableFollower;
 class TableInstaller;
 
 class CustomerSide {
  public:
   // Opens the TUN device, if there is one.
-  explicit CustomerSide(const RouterConfig& config);
+  CustomerSide(const RouterConfig& config, Succession& succession);
   ~CustomerSide();
 
   // Not for the control thread once it runs, since the kernel may keep the caller waiting.

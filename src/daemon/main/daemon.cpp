@@ -16,6 +16,7 @@
 #include "daemon/config/words.hpp"
 #include "daemon/host/sentinel.hpp"
 #include "daemon/process/exit_deadline.hpp"
+#include "daemon/process/keeper.hpp"
 #include "daemon/process/logging.hpp"
 #include "daemon/process/memory.hpp"
 #include "daemon/process/service_manager.hpp"
@@ -130,6 +131,7 @@ int run(const DaemonProgram& program, int argc, char** argv) {
 }  // namespace
 
 int run_daemon(const DaemonProgram& program, int argc, char** argv) try {
+  if (argv[0] == kKeeperName) return run_keeper();
   return argv[0] == kSentinelName ? run_sentinel() : run(program, argc, argv);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s: %s\n", program.name, error.what());

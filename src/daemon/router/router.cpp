@@ -93,7 +93,8 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& fo
       listen_(config.listen),
       interfaces_(config.interfaces),
       sockets_(open_underlay(config, wiring), config.router.ports),
-      customers_(config),
+      succession_(config, wiring.outlives_restarts),
+      customers_(config, succession_),
       data_(data_plane_settings(config, customers_, underlay_), wiring.rewire_worker),
       state_(folder),
       recorder_(config.router.id, plane_, data_, now_),
@@ -150,6 +151,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   const bool at_beat = now_ >= plane_.next_beat();
   if (at_beat) beat_lateness_.add(now_ - plane_.next_beat());
   watch_workers();
+  succession_.keep(customers_.device().get(), data_.all_read_until(), now_);
   if (igp_agent_) igp_agent_->show_life(data_.overdue(now_), now_);
   underlay_.begin_turn(now_, at_beat);
   read_datagrams(ready, at_beat);
@@ -296,6 +298,7 @@ void Router::begin_stopping() {
 void Router::leave() {
   inbox_->close();
   prober_.give_up();
+  data_.leave_device_unread();
   plane_.leave(now_);  // With no advance(), so that forwarding keeps its sessions while it lingers.
   sockets_.flush();
   const Instant end = now_ + kLinger;

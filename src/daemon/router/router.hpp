@@ -12,6 +12,7 @@
 #include "core/control/stop_watch.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/host/customer_side.hpp"
+#include "daemon/host/succession.hpp"
 #include "daemon/ports/carrier_watch.hpp"
 #include "daemon/ports/link_sockets.hpp"
 #include "daemon/ports/port_interfaces.hpp"
@@ -115,6 +116,7 @@ class Router final : private ControlShell {
   LinkSockets sockets_;
   ControlUnderlay& underlay_ = sockets_.underlay();
   std::optional<CarrierWatch> carrier_watch_;
+  Succession succession_;  // After the sockets, which the last life holds for as long as it forwards.
   CustomerSide customers_;
   DataPlane data_;
   Prober prober_{data_};

@@ -16,6 +16,7 @@ struct Wiring {
   std::function<void(const LinkStateEvent&)> on_event;  // On the control thread.
   std::function<void()> on_turn_end;                    // Likewise.
   std::chrono::seconds wall_clock_offset{};
+  bool outlives_restarts = true;  // See Succession.
 };
 
 }  // namespace plantain

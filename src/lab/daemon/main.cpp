@@ -7,7 +7,9 @@ int main(int argc, char** argv) {
        "The Plantain router with the test facilities of its configuration's [lab] section. Not for real "
        "traffic.",
        [](const plantain::RouterConfig& config, const std::filesystem::path& /*file*/) {
-         return plantain::wire_to_lab(config.router.id, config.lab);
+         plantain::Wiring wiring = plantain::wire_to_lab(config.router.id, config.lab);
+         wiring.outlives_restarts = false;  // A lab's router stands for a whole machine.
+         return wiring;
        }},
       argc, argv);
 }

@@ -20,6 +20,9 @@ class DeviceBacklog {
   };
 
   explicit DeviceBacklog(Instant empty_at) : taken_until_(empty_at) {}
+  // For a queue that may hold so many frames from before they were counted.
+  DeviceBacklog(Instant empty_at, std::size_t uncounted)
+      : taken_until_(empty_at), never_queued_(-std::int64_t(uncounted)) {}
 
   // Ask before each read.
   bool must_discard(const Queue& queue, Instant now);

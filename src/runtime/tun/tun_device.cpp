@@ -70,6 +70,19 @@ FileDescriptor open_queue(const std::string& name, bool is_one_of_several, int q
   return queue;
 }
 
+FileDescriptor copy_of(const FileDescriptor& queue) {
+  return FileDescriptor(checked(::fcntl(queue.get(), F_DUPFD_CLOEXEC, 0), "cannot share a TUN device"));
+}
+
+// Not if the device has been deleted, renamed or moved, or needs other flags now.
+bool is_queue_of(const FileDescriptor& queue, const std::string& name, bool is_one_of_several) {
+  constexpr int kCompared = IFF_TUN | IFF_TAP | IFF_MULTI_QUEUE;
+  ifreq request{};
+  return ::ioctl(queue.get(), TUNGETIFF, &request) == 0 && request.ifr_name == name &&
+         kernel_interface(name) &&
+         (request.ifr_flags & kCompared) == (IFF_TUN | (is_one_of_several ? IFF_MULTI_QUEUE : 0));
+}
+
 // What is refused, the kernel does by itself. Returns whether it passes long UDP packets, as from Linux 6.2.
 bool offer_offloads(const FileDescriptor& queue) {
   constexpr unsigned kTcp = TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6;
@@ -96,34 +109,60 @@ bool steer_by_flow(const FileDescriptor& queue, const std::string& name) {
 
 }  // namespace
 
-TunDevice::TunDevice(std::string name, unsigned queues)
+TunDevice::TunDevice(std::string name, unsigned queues, Kept kept)
     : name_(std::move(name)), handed_over_(queues), filter_(queues) {
-  open();
+  if (!kept.queues.empty() && is_queue_of(kept.queues.front(), name_, queues > 1)) {
+    unread_since_ = kept.read_until;
+  } else {
+    kept.queues.clear();
+  }
+  open(std::move(kept.queues));
 }
 
-void TunDevice::open() {
+std::vector<FileDescriptor> TunDevice::queues() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<FileDescriptor> copies(queues_.size());
+  std::ranges::transform(queues_, copies.begin(), copy_of);
+  return copies;
+}
+
+void TunDevice::open(std::vector<FileDescriptor> kept) {
   // The kernel would let a second program in, and deal it a share of the flows.
-  if (const auto known = kernel_interface(name_); known && known->is_tun && known->has_open_queues) {
+  if (const auto known = kernel_interface(name_);
+      kept.empty() && known && known->is_tun && known->has_open_queues) {
     throw std::system_error(EBUSY, std::generic_category(),
                             "cannot open the TUN device " + name_ + ": another program has it open");
   }
   const int workers = static_cast<int>(handed_over_.size());
   // Only the filter can keep a long queue short in an overload.
   const int length = kQueueLength * (filter_.program() ? std::min(workers, kMostQueuesWorth) : 1);
-  FileDescriptor first = open_queue(name_, workers > 1, length);
+  if (kept.empty()) {
+    kept.push_back(open_queue(name_, workers > 1, length));
+  } else {
+    ifreq request{};
+    name_.copy(request.ifr_name, IFNAMSIZ - 1);
+    try_to_bring_up(request, length);
+  }
+  FileDescriptor first = copy_of(kept.front());
   const bool takes_joined_udp = offer_offloads(first) && cuts_frames_for_tunnels();
   const bool is_steered = workers > 1 && steer_by_flow(first, name_);
   if (int filter = filter_.program().get(); filter >= 0)
     checked(::ioctl(first.get(), TUNSETFILTEREBPF, &filter), "cannot count the frames of " + name_);
+  kept.resize(is_steered ? workers : 1);
+  for (FileDescriptor& queue : kept) {
+    if (!queue) queue = open_queue(name_, true, length);
+  }
   std::vector<TunQueue::Ends> queues(handed_over_.size());
   for (std::size_t worker = 0; worker < queues.size(); ++worker) {
     FileDescriptor& end = worker == 0 || is_steered ? queues[worker].reading : queues[worker].writing;
-    end = worker > 0 && is_steered
-              ? open_queue(name_, true, length)
-              : FileDescriptor(checked(::fcntl(first.get(), F_DUPFD_CLOEXEC, 0), "cannot share " + name_));
+    end = copy_of(kept[is_steered ? worker : 0]);
     queues[worker].takes_joined_udp = takes_joined_udp;
   }
   const KernelInterface found = kernel_interface(name_).value_or(KernelInterface{});
+  {
+    const std::scoped_lock lock(mutex_);
+    queues_ = std::move(kept);
+  }
   index_ = found.index;
   if (mtu_ != kCustomerMtu) apply_mtu();
   dropped_sends_ = found.dropped_sends;

@@ -4,6 +4,8 @@
 
 #include <atomic>
 #include <deque>
+#include <mutex>
+#include <optional>
 #include <string>
 
 #include "core/forward/packet_limits.hpp"
@@ -17,12 +19,22 @@ class TunDevice {
  public:
   enum class State : std::uint8_t { kUp, kDown, kGone };
 
-  // As open().
-  TunDevice(std::string name, unsigned queues);
+  // What the router's last life had open.
+  struct Kept {
+    std::vector<FileDescriptor> queues;
+    Instant read_until;  // It had read all that came before.
+  };
+
+  // As open(), but it goes on with the kept queues if they are this device's.
+  TunDevice(std::string name, unsigned queues, Kept kept = {});
 
   // Creates the device, or attaches to one that is ready, and brings it up. Throws with a message for the
   // operator.
-  void open();
+  void open(std::vector<FileDescriptor> kept = {});
+  // Copies of its open queues, in order. Any thread may ask.
+  std::vector<FileDescriptor> queues() const;
+  // If it has gone on with kept queues: what waits in them came after this.
+  std::optional<Instant> unread_since() const { return unread_since_; }
   // Also for when it is opened again. Until this is changed the device's MTU is the host's to set.
   // False if the kernel refuses.
   bool set_mtu(int mtu);
@@ -60,6 +72,9 @@ class TunDevice {
   std::deque<Mailbox<TunQueue::Ends>> handed_over_;
   FrameFilter filter_;
   FileDescriptor first_queue_;
+  std::optional<Instant> unread_since_;
+  mutable std::mutex mutex_;
+  std::vector<FileDescriptor> queues_;  // Guarded by it.
 };
 
 }  // namespace plantain

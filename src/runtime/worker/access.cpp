@@ -19,12 +19,21 @@ Access::Access(const DataPlaneSettings& settings, unsigned worker, IoCounters& c
     take_new_queue();
     device_ = settings.tun->device.get();
     tun_prefixes_ = PrefixCover(settings.tun->prefixes);
+    if (const std::optional<Instant> since = device_->unread_since()) {
+      tun_backlog_ = DeviceBacklog(*since, device_->queue_length());
+      has_table_ = false;
+    }
   }
+}
+
+void Access::install(std::shared_ptr<const ForwardingTable> table) {
+  guard_.install(std::move(table));
+  has_table_ = true;
 }
 
 int Access::descriptor(Way way) const {
   if (way == Way::kPort) return port_ ? port_->socket().descriptor() : -1;
-  if (!tun_) return -1;
+  if (!tun_ || !reads_tun()) return -1;
   return tun_->descriptor() >= 0 ? tun_->descriptor() : new_queues_->descriptor();
 }
 
@@ -40,11 +49,13 @@ std::size_t Access::tun_capacity() const {
 void Access::keep_places() const { device_->filter().limit(worker_, tun_backlog_.limit(tun_capacity())); }
 
 void Access::note_tun_empty(Instant when) {
+  if (!reads_tun()) return;
   tun_backlog_.note_empty(when);
   if (tun_) keep_places();
 }
 
 Access::Read Access::read_tun(Instant now, const Accept& accept) {
+  if (!reads_tun() && !tun_->has_read_ahead()) return {};
   if (tun_->descriptor() < 0) take_new_queue();
   const DeviceBacklog::Queue queue{tun_capacity(), device_->filter().offered_to(worker_)};
   const auto take = [&](MutableByteView packets) { admit(packets, accept); };

@@ -52,12 +52,15 @@ class Access {
     guard_.set_routers(routers, keys);
   }
   void note_digest(std::uint64_t digest) { guard_.note_digest(digest); }
-  void install(std::shared_ptr<const ForwardingTable> table) { guard_.install(std::move(table)); }
+  void install(std::shared_ptr<const ForwardingTable> table);
+  // What comes from now on waits in the device for the router's next life. Any thread may call it.
+  void leave_device_unread() { is_leaving_ = true; }
 
   // Messages that the access port or the device had no room for.
   std::uint64_t drops() const;
 
  private:
+  bool reads_tun() const { return has_table_ && !is_leaving_.load(std::memory_order_relaxed); }
   void take_new_queue();
   std::size_t tun_capacity() const;
   void keep_places() const;
@@ -74,6 +77,8 @@ class Access {
   const TunDevice* device_ = nullptr;
   unsigned worker_;
   DeviceBacklog tun_backlog_{Instant::clock::now()};
+  bool has_table_ = true;  // Or the device is new, and has nothing to lose.
+  std::atomic<bool> is_leaving_ = false;
   Way last_read_ = Way::kPort;
   Duration waited_{};
   PrefixCover tun_prefixes_;

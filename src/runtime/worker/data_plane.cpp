@@ -39,6 +39,16 @@ void DataPlane::note_digest(std::uint64_t digest) {
   for (const auto& worker : parts_->workers) worker->note_digest(digest);
 }
 
+void DataPlane::leave_device_unread() {
+  for (const auto& worker : parts_->workers) worker->leave_device_unread();
+}
+
+Instant DataPlane::all_read_until() const {
+  Instant earliest = kNever;
+  for (const std::atomic<Instant>& each : parts_->mail.read_until) earliest = std::min(earliest, each.load());
+  return earliest;
+}
+
 void DataPlane::check_link(PortNumber port) {
   for (auto& tasks : parts_->mail.tasks)
     tasks.put([port](Forwarder& forwarder) { forwarder.check_link(port); });

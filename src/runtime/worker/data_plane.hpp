@@ -45,6 +45,10 @@ class DataPlane {
   void guard_underlay(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys);
   // That of the router's database, by which the guard knows other routers' links.
   void note_digest(std::uint64_t digest);
+  // What comes from now on waits in the device for the router's next life.
+  void leave_device_unread();
+  // The workers have read all packets that came before this.
+  Instant all_read_until() const;
 
   void check_link(PortNumber port);
   // Polls as readable while verdicts wait.

@@ -41,6 +41,7 @@ class Worker final : ForwarderShell {
     access_.guard_underlay(routers, keys);
   }
   void note_digest(std::uint64_t digest) { access_.note_digest(digest); }
+  void leave_device_unread() { access_.leave_device_unread(); }
 
   void add_counters_to(DataPlaneCounters& total) const;
   const LinkFigures* link_figures(PortNumber port) const { return forwarder_.link_figures(port); }

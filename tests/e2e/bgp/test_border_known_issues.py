@@ -5,7 +5,6 @@ import time
 import pytest
 
 from borders import CUSTOMER, NEAR_NORTH
-from customers import Customer, ip_packet
 from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_bgp_tables import INTERNET, borders, leaves_by, route
@@ -76,27 +75,6 @@ def test_a_border_that_is_upgraded_from_0_9_0_gives_its_upstream_nothing_in_betw
     borders.start("south")
     leaves_by(borders, "first")
     expect_owed(in_between, {}, {"second": 40})
-
-
-@known_issue("it looks the same as a packet that the router's last life delivered")
-def test_a_restarted_owner_serves_an_asymmetric_source_as_soon_as_any_other(network):
-    def is_refused(attempt):
-        first, asymmetric, last = (b"%s %d" % (word, attempt) for word in (b"first", b"asymmetric", b"last"))
-        b.stop()
-        b.start()
-        wait_for(lambda: sender.send(receiver.address, first) or first in receiver.received, "a way")
-        sender.send_raw(ip_packet("203.0.113.1", receiver.address, asymmetric) +
-                        ip_packet(sender.address, receiver.address, last))
-        receiver.wait_for(last)
-        return asymmetric not in receiver.received and b.counter("drops", "restarting") > 0
-
-    a, b, border = network.build("ab ac")
-    a.config["access"]["extra_sources"] = ["203.0.113.0/24"]
-    border.config["prefixes"].append("0.0.0.0/0")
-    network.start()
-    sender, receiver = Customer(a), Customer(b)
-    # A busy host may sleep through the second in which it is refused.
-    expect_owed(any(map(is_refused, range(5))), False, True)
 
 
 @known_issue("Linux judges a rule's suppress_prefixlength by the route that it has cached")

@@ -5,7 +5,6 @@ from circuits import Circuit, receive, start_edge
 from customers import Customer, ip_packet
 from raw_packets import UDP, Ends
 from routers import wait_for
-from test_late_returns import is_delivered_again_after_a_restart
 from test_tun_device import flood_a_paused_router, two_hosts
 
 
@@ -40,12 +39,6 @@ def test_a_packet_that_one_router_delivered_is_not_delivered_by_another(network)
     second.send("10.9.0.1", b"last")
     second.wait_for(b"last")
     if b"once" in second.received:
-        pytest.fail("it was delivered twice")
-
-
-@known_issue("a router that has restarted does not know what it delivered")
-def test_a_packet_from_the_internet_that_returns_by_a_border_is_known_after_a_restart(network):
-    if is_delivered_again_after_a_restart(network, "203.0.113.1"):
         pytest.fail("it was delivered twice")
 
 

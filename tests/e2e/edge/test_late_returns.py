@@ -1,4 +1,5 @@
 """A packet that is handed back in time is not delivered again, whatever befalls the router."""
+import os
 import signal
 import sys
 import time
@@ -9,6 +10,7 @@ from circuits import Circuit, paused, start_edge
 from customers import Customer, ip_packet
 from raw_packets import UDP, Ends
 from routers import wait_for
+from test_restarts import has_ended, keeper_of
 from test_tun_device import two_hosts
 
 # Each frame stands for 64 packets, which the router must refuse one by one.
@@ -47,14 +49,26 @@ def test_a_packet_that_waits_out_another_routers_pause_is_not_delivered_again(ne
     assert copies_delivered(sender, upstream, receiver) == 1
 
 
-def test_a_packet_that_returns_after_a_restart_is_not_delivered_again(network):
+def crash(router, loses_memory):
+    """Returns the reason for which its next life refuses a copy."""
+    if loses_memory:
+        keeper = keeper_of(router)
+        router.pause()  # Or it would start another.
+        os.kill(keeper, signal.SIGKILL)
+        wait_for(lambda: has_ended(keeper), "the keeper's end")
+    router.kill()
+    return "restarting" if loses_memory else "handed_back"
+
+
+@pytest.mark.parametrize("loses_memory", [False, True])
+def test_a_packet_that_returns_after_a_restart_is_not_delivered_again(network, loses_memory):
     a, border = network.build("ab")
     border.config["prefixes"].append("0.0.0.0/0")
     network.start()
     sender, receiver = Customer(a), Customer(border)
     sender.send(receiver.address, b"once")
     receiver.wait_for(b"once")
-    border.kill()
+    reason = crash(border, loses_memory)
     deadline = time.monotonic() + 0.5
     border.start()
     copy = ip_packet(sender.address, receiver.address, b"once", ttl=62)
@@ -62,7 +76,7 @@ def test_a_packet_that_returns_after_a_restart_is_not_delivered_again(network):
     while time.monotonic() < deadline:
         receiver.send_raw(copy)
         time.sleep(0.01)
-    wait_for(lambda: border.counter("drops", "restarting") > 0, "a copy to be refused")
+    wait_for(lambda: border.counter("drops", reason) > 0, "a copy to be refused")
     assert copies_delivered(sender, receiver, receiver) == 1
 
 
@@ -108,7 +122,7 @@ def test_a_fresh_fragment_arrives_though_it_comes_before_its_first(network):
     assert a.counter("drops", "handed_back") == 0
 
 
-def is_delivered_again_after_a_restart(network, source):
+def is_delivered_again_after_a_restart(network, source, loses_memory):
     a, b, border = network.build("ab bc")
     border.config["prefixes"].append("0.0.0.0/0")
     network.start()
@@ -121,24 +135,28 @@ def is_delivered_again_after_a_restart(network, source):
         deadline = time.monotonic() + 0.9
         sender.send(receiver.address, payload, source)
         receiver.wait_for(payload)
-        b.kill()
+        reason = crash(b, loses_memory)
         b.start()
         while time.monotonic() < deadline:
             upstream.send_raw(ip_packet(source, receiver.address, payload, ttl=62))
             time.sleep(0.01)
-        is_refused = b.counter("drops", "restarting") > 0
+        is_refused = b.counter("drops", reason) > 0
         wait_for(lambda: upstream.send(receiver.address, b"after " + payload, source) or
                  b"after " + payload in receiver.received, "a later packet")
         if receiver.received.count(payload) > 1:
             return True
-        if sender is not upstream and is_refused:
+        if is_refused:
             return False
-    assert sender is upstream, "it never came back in time"
-    return False
+    pytest.fail("it never came back in time")
 
 
-def test_a_packet_that_returns_by_another_router_is_known_after_a_restart(network):
-    assert not is_delivered_again_after_a_restart(network, "10.1.0.1")
+@pytest.mark.parametrize("loses_memory", [False, True])
+def test_a_packet_that_returns_by_another_router_is_known_after_a_restart(network, loses_memory):
+    assert not is_delivered_again_after_a_restart(network, "10.1.0.1", loses_memory)
+
+
+def test_a_packet_from_the_internet_that_returns_by_a_border_is_known_after_a_restart(network):
+    assert not is_delivered_again_after_a_restart(network, "203.0.113.1", loses_memory=False)
 
 
 def test_a_packet_that_a_customer_kept_for_half_a_second_is_known_after_a_stall(network):

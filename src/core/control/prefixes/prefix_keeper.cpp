@@ -44,6 +44,7 @@ void PrefixKeeper::advance(const std::shared_ptr<const RouteTable>& routes, Pref
   // A long link takes longer to come up than a starting router waits.
   if (table_->owners().start.is_waiting && !start.is_waiting) vouchers_.push_back(self_);
   meet_routers(routes, now);
+  if (has_new_routes) to_review_.insert(table_->owners().stopped.begin(), table_->owners().stopped.end());
   if (!start.is_waiting) newcomers_.end_turn();
   if (has_new_routes || !to_review_.empty() || start != table_->owners().start || now >= next_review_)
     review_owners(start, now);
@@ -96,7 +97,10 @@ void PrefixKeeper::review_owners(PrefixOwners::Start start, Instant now) {
     const PrefixOwners::Standing standing = standing_of(owner);
     if (standing != before.standing_of(owner)) edited().set_standing(owner, standing);
     const Advert* first = database_.find({owner, 0});
-    const bool has_stopped = owner != self_ && first != nullptr && is_goodbye(*first, database_);
+    // The next life's advertisement comes before its links are up.
+    const bool is_coming_back = before.stopped.contains(owner) && !absentees_.can_reach(owner);
+    const bool has_stopped =
+        is_coming_back || (owner != self_ && first != nullptr && is_goodbye(*first, database_));
     if (has_stopped != before.stopped.contains(owner))
       has_stopped ? void(edited().stopped.insert(owner)) : void(edited().stopped.erase(owner));
   }

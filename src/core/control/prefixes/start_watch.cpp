@@ -26,7 +26,7 @@ PrefixOwners::Start StartWatch::look(const LinkState::Ports& ports, const RouteT
   start.is_waiting |= start.has_woken;
   start.lacks_deliveries =
       now < started_ + RecentDeliveries::kTicksKept * RecentDeliveries::kTick &&
-      std::ranges::any_of(ports, [](const auto& entry) { return entry.second->knew_an_earlier_life(); });
+      std::ranges::any_of(ports, [](const auto& entry) { return entry.second->knew_a_recent_life(); });
   return start;
 }
 

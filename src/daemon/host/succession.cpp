@@ -1,0 +1,61 @@
+#include "daemon/host/succession.hpp"
+
+#include <sodium.h>
+#include <spdlog/spdlog.h>
+
+#include "runtime/udp/socket_group.hpp"
+
+namespace plantain {
+namespace {
+
+constexpr Duration kLookInterval = 250ms;
+static_assert(Keeper::kOthersLast == kLongestWaitToEnter, "what waits longer in the device is dropped");
+
+std::uint64_t random_seed() {
+  std::uint64_t seed = 0;
+  randombytes_buf(&seed, sizeof seed);
+  return seed;
+}
+
+// A host that has other ways for the device's packets takes them once it has lost its carrier.
+bool keeps_device(const RouterConfig& config) {
+  return !config.igp && !config.kernel.install_table && !config.kernel.follow_table;
+}
+
+}  // namespace
+
+Succession::Succession(const RouterConfig& config, bool is_wanted) : keeps_device_(keeps_device(config)) {
+  if (!is_wanted) {
+    deliveries_ = std::make_shared<RecentDeliveries>(random_seed());
+    return;
+  }
+  // Whatever else has changed, the next user of the device must be able to free it.
+  keeper_.emplace(config.access.tun.empty() ? to_string(config.listen) : config.access.tun);
+  std::vector<FileDescriptor> left = keeper_->inherit();
+  if (left.empty()) left.emplace_back();
+  deliveries_ = std::make_shared<RecentDeliveries>(random_seed(), std::move(left.front()));
+  std::move(left.begin() + 1, left.end(), std::back_inserter(device_.queues));
+  device_.read_until = deliveries_->inputs_read_until();
+  if (deliveries_->is_inherited()) spdlog::debug("the last life's deliveries are known");
+}
+
+void Succession::keep(const TunDevice* device, Instant read_until, Instant now) {
+  deliveries_->note_inputs_read_until(read_until);
+  if (!keeper_ || now < next_look_) return;
+  next_look_ = now + kLookInterval;
+  const int index = device != nullptr && keeps_device_ ? device->index() : 0;
+  if (kept_index_ == index && keeper_->is_running()) return;
+  try {
+    if (!deliveries_->file()) throw std::runtime_error("cannot make a file in memory");
+    const std::vector<FileDescriptor> queues = index != 0 ? device->queues() : std::vector<FileDescriptor>{};
+    std::vector<int> descriptors{deliveries_->file().get()};
+    for (const FileDescriptor& queue : queues) descriptors.push_back(queue.get());
+    keeper_->keep(descriptors);
+    kept_index_ = index;
+    has_warned_ = false;
+  } catch (const std::runtime_error& error) {
+    if (!std::exchange(has_warned_, true)) spdlog::warn("a restart will lose packets: {}", error.what());
+  }
+}
+
+}  // namespace plantain
