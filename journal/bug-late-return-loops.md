@@ -24,3 +24,24 @@ A packet whose whole way back took over a second looked new, though its customer
 - **Tests.** `test_a_packet_that_a_customer_kept_for_half_a_second_is_known_after_a_stall`, an expected failure before, and `OnlyAPacketThatHasWaitedIsKnownForTwoSeconds`.
 - **Cost.** The memory of deliveries is twice as large.
 - **Replaced.** The flag gave way to [the waits themselves](bug-waits-on-the-way-back.md).
+
+## Why a datagram may wait 1 s in a socket, and not 1.5 s
+
+The limit fell with this fix, and the docs followed a few commits later. No test was eased for it. To restore it would deliver nothing more, or break promise 1:
+
+- A wait in the socket is added to each record's `waited`, a byte of 4 ms units. At 1,020 ms every router, those of 0.10.0 too, drops the record as `too_late` (`WayBack.BringsNoCopyHoweverLongItWaitsToBeRead`).
+- If the wait were not added, a packet that a customer kept for 0.9 s would reach its egress 2.4 s after its delivery. That remembers for 2.1 s at most.
+- With the default timers, the neighbour has ended the session after 0.8 s of such a stall, and has given the datagram up after a second.
+
+## The way back in fibre
+
+A record is now flagged as delayed when its n-th link's round trip is 50/n ms or more, so the egress allows it a second: `LongWayBack.BringsNoCopyThoughItIsLongInFibre`. Shorter links add up to under 75 ms in ten hops, of the same order as the waits that are not counted.
+The cost is that on such ways an exact repeat with a lower TTL is refused for 2 s, as behind a repair.
+
+A way back of over a second still brings a copy: `WayBack.StillBringsACopyIfItTakesOverASecond`. A memory of any length has such a case, unless the network drops whatever is older. That is possible, and was given up on paper:
+
+| Option | Why not |
+| --- | --- |
+| Count fibre and queues in `waited`, and so drop at 1 s | A packet's third repair on a link of 300 ms would come too late. At 20% loss that is 0.8% of packets, where promise 3 allows 0.1%. |
+| Count a repair's whole age | Its sender cannot write that, since a repair must have the same bytes, and its receiver counts only from when it saw the gap. It needs a new field. |
+| Remember for longer | It moves the bound and no more. Each second costs half as much memory again, and refuses honest repeats for that long. |

@@ -11,3 +11,5 @@
   An independent model-run test found that this lost 1.1 s of packets at the orderly restart of one of two owners, which had lost none. A destination with another owner is now exempt, as that owner could deliver the copy anyway: `test_one_of_two_owners_restarts_without_refusing_a_foreign_source`.
 - **Left.** A copy that enters by an owner of its source, such as a packet from the Internet by a border, is delivered: `test_a_packet_from_the_internet_that_returns_by_a_border_is_known_after_a_restart` is expected to fail.
   To refuse it, the router would have to deliver nothing at all for a second after every restart. A memory in a shared file would end the router with SIGBUS when its file system is full. Neither was built.
+
+The memory is now [kept](invisible-restarts.md), and this refusal remains only for a router that has lost it.

@@ -29,6 +29,15 @@ Losses inside the network could be told apart, if the ingress marked the datagra
 
 **The wrong guess** of the first design was that later traffic always pushes an orphan out. Whole datagrams gave their room back, so it did not.
 
+## Why the deleted test asked the impossible
+
+`WhereverPiecesAreLostAHostGetsFewOfTheOthersAndEveryWholeDatagram` handed an ingress 2,000 datagrams, half of them without one piece. It asked that the host get every whole datagram, and few of the other pieces.
+Take any such run, and add that each missing piece reaches the host by another carrier, as it does behind a sender that balances by packet. Every router gets the same packets at the same times, so it withholds the same pieces.
+But now all 2,000 datagrams are whole, and the host loses nearly 1,000 that plain routers deliver. So the test's two demands cannot both hold for all traffic, and delivery ranks first.
+`test_a_host_joins_fragments_again_soon_after_heavy_loss` also loses its pieces before the ingress. It can pass only by withholding, as above, or by sending the host packets that nobody sent, as below.
+
+This says nothing of pieces that the network itself loses. Full queues drop whole datagrams, and links repair; what a link gives up still leaves orphans.
+
 ## Sweeping the host
 
 That option was later built, as `experiments/edge-cures/sweep-orphans.patch`. The egress holds nothing, and counts what each destination must be keeping. Past 3 MB it sends an empty fragment of the oldest broken datagram, at which Linux discards its pieces.

@@ -1,7 +1,10 @@
 #include "daemon/host/succession.hpp"
 
+#include <linux/if_tun.h>
+#include <net/if.h>
 #include <sodium.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include "runtime/udp/socket_group.hpp"
 
@@ -22,9 +25,15 @@ bool keeps_device(const RouterConfig& config) {
   return !config.igp && !config.kernel.install_table && !config.kernel.follow_table;
 }
 
+bool is_ready_made(const FileDescriptor& queue) {
+  ifreq request{};
+  return ::ioctl(queue.get(), TUNGETIFF, &request) == 0 && (request.ifr_flags & IFF_PERSIST) != 0;
+}
+
 }  // namespace
 
-Succession::Succession(const RouterConfig& config, bool is_wanted) : keeps_device_(keeps_device(config)) {
+Succession::Succession(const RouterConfig& config, bool is_wanted)
+    : keeps_device_(keeps_device(config)), routes_own_device_(config.capture.is_on()) {
   if (!is_wanted) {
     deliveries_ = std::make_shared<RecentDeliveries>(random_seed());
     return;
@@ -39,15 +48,24 @@ Succession::Succession(const RouterConfig& config, bool is_wanted) : keeps_devic
   if (deliveries_->is_inherited()) spdlog::debug("the last life's deliveries are known");
 }
 
+// If the router makes the device and the host then routes into it, the host does that at each start, and
+// expects a new one.
+std::vector<FileDescriptor> Succession::queues_to_keep(const TunDevice* device) const {
+  if (device == nullptr || !keeps_device_) return {};
+  std::vector<FileDescriptor> queues = device->queues();
+  if (!routes_own_device_ && !is_ready_made(queues.front())) queues.clear();
+  return queues;
+}
+
 void Succession::keep(const TunDevice* device, Instant read_until, Instant now) {
   deliveries_->note_inputs_read_until(read_until);
   if (!keeper_ || now < next_look_) return;
   next_look_ = now + kLookInterval;
-  const int index = device != nullptr && keeps_device_ ? device->index() : 0;
+  const int index = device != nullptr ? device->index() : 0;
   if (kept_index_ == index && keeper_->is_running()) return;
   try {
     if (!deliveries_->file()) throw std::runtime_error("cannot make a file in memory");
-    const std::vector<FileDescriptor> queues = index != 0 ? device->queues() : std::vector<FileDescriptor>{};
+    const std::vector<FileDescriptor> queues = queues_to_keep(device);
     std::vector<int> descriptors{deliveries_->file().get()};
     for (const FileDescriptor& queue : queues) descriptors.push_back(queue.get());
     keeper_->keep(descriptors);

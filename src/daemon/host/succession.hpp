@@ -20,8 +20,11 @@ class Succession {
   void keep(const TunDevice* device, Instant read_until, Instant now);
 
  private:
+  std::vector<FileDescriptor> queues_to_keep(const TunDevice* device) const;
+
   std::optional<Keeper> keeper_;
   const bool keeps_device_;
+  const bool routes_own_device_;
   std::shared_ptr<RecentDeliveries> deliveries_;
   TunDevice::Kept device_;
   std::optional<int> kept_index_;  // Of the device, as the keeper was last told.

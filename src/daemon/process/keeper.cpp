@@ -82,6 +82,14 @@ void hand_over(std::vector<FileDescriptor> kept, const FileDescriptor& next_life
   send_descriptors(next_life.get(), numbers);
 }
 
+// A service manager that has told both processes to stop is waiting for both.
+void unblock_signals() {
+  sigset_t ending;
+  ::sigemptyset(&ending);
+  ::sigaddset(&ending, SIGTERM);
+  ::pthread_sigmask(SIG_UNBLOCK, &ending, nullptr);
+}
+
 }  // namespace
 
 int run_keeper() {
@@ -96,7 +104,9 @@ int run_keeper() {
       if (kept.size() <= 1) return 0;
       kept.resize(1);
     } else if (sources[0].revents != 0) {
-      if (!receive_descriptors(kRouter, kept)) ended = Instant::clock::now();
+      if (receive_descriptors(kRouter, kept)) continue;
+      ended = Instant::clock::now();
+      unblock_signals();
     } else if (const FileDescriptor asker(::accept(kListener, nullptr, nullptr));
                has_ended && is_own_user(asker)) {
       hand_over(std::move(kept), asker);

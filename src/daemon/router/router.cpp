@@ -30,6 +30,8 @@ enum Source : Poller::Sources {
 constexpr Duration kLateTurn = 2ms;
 // For packets that neighbours sent before they heard that this router is leaving.
 constexpr Duration kLinger = 50ms;
+constexpr Duration kLingerBeyondRoundTrip = 25ms;
+constexpr Duration kLongestLinger = 350ms;
 // Between two beats: a sixth of a stock socket buffer, which each datagram costs more than its size.
 constexpr std::size_t kMuchJunk = 64 << 10;
 constexpr std::size_t kSocketBytesPerDatagram = 768;
@@ -299,9 +301,10 @@ void Router::leave() {
   inbox_->close();
   prober_.give_up();
   data_.leave_device_unread();
+  const Duration round_trip = settling_time() - settings().timers.settling();
   plane_.leave(now_);  // With no advance(), so that forwarding keeps its sessions while it lingers.
   sockets_.flush();
-  const Instant end = now_ + kLinger;
+  const Instant end = now_ + std::clamp(round_trip + kLingerBeyondRoundTrip, kLinger, kLongestLinger);
   while (underlay_.next_due() < end) {
     std::this_thread::sleep_until(underlay_.next_due());
     now_ = std::chrono::steady_clock::now();

@@ -11,6 +11,7 @@ import pytest
 
 from circuits import Circuit
 from customers import Customer, ip_packet
+from marked_traffic import Wire
 from raw_packets import UDP, Ends
 from routers import wait_for
 from wired_hosts import Host, endpoint
@@ -84,6 +85,19 @@ def numbers_in(packets):
     return [int(packet[-7:-1]) for packet in packets if packet.endswith(b">") and packet[9] == UDP]
 
 
+def send_during(action, send):
+    """Returns how many it has sent, at up to 1,000 a second."""
+    sent = 0
+    with ThreadPoolExecutor(1) as thread:
+        acted = thread.submit(action)
+        while not acted.done():
+            send(sent)
+            sent += 1
+            time.sleep(0.001)
+        acted.result()
+    return sent
+
+
 @pytest.mark.root
 @pytest.mark.parametrize("workers", [1, 2])
 def test_a_single_homed_edges_planned_restart_loses_nothing(network, workers):
@@ -91,20 +105,15 @@ def test_a_single_homed_edges_planned_restart_loses_nothing(network, workers):
     index = line.device_index()
 
     def restart():
-        line.edge.process.terminate()
-        line.edge.wait_for_exit()
+        line.edge.stop()
         line.start_edge()
         network.converge()
 
-    sent = 0
-    with ThreadPoolExecutor(1) as thread:
-        restarted = thread.submit(restart)
-        while not restarted.done():
-            for sender, _, ends in line.ways():
-                sender.send([numbered(ends, sent)])
-            sent += 1
-            time.sleep(0.001)
-        restarted.result()
+    def send(number):
+        for sender, _, ends in line.ways():
+            sender.send([numbered(ends, number)])
+
+    sent = send_during(restart, send)
     for _, receiver, _ in line.ways():
         packets = []
         wait_for(lambda: packets.extend(receiver.receive()) or sent - 1 in numbers_in(packets), "the last")
@@ -173,6 +182,35 @@ def test_a_restart_may_change_the_number_of_workers(network, before, after):
     packets = []
     wait_for(lambda: near.send(numbered(ends, number) for number in range(16)) or
              packets.extend(far.receive()) or len(set(numbers_in(packets))) == 16, "every flow")
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("is_ready_made", [False, True])
+def test_without_capture_only_a_ready_made_device_stays_open(network, is_ready_made):
+    host, router = Host(network), network.add("a", listen=endpoint("0.0.0.0"), access={"tun": "pl0"})
+    if is_ready_made:
+        host.sh("ip tuntap add pl0 mode tun")
+    router.start(wrapper=host.wrapper)
+    keeper = keeper_of(router)
+    wait_for(lambda: "memfd" in host.sh(f"ls -l /proc/{keeper}/fd || true"), "the keeper to hold something")
+    os.kill(keeper, signal.SIGSTOP)  # Or it might give the device up first.
+    try:
+        router.kill()
+        assert ("LOWER_UP" in host.sh("ip link show pl0 2>&1 || true")) == is_ready_made
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+
+
+def test_packets_that_are_on_long_links_at_the_goodbye_are_not_lost(network):
+    edge, transit, far = (network.add(name) for name in "amb")
+    Wire(edge, transit, delay=0.04)
+    Wire(transit, far, delay=0.02)
+    network.start()
+    sender, receiver = Customer(far), Customer(edge)
+    sent = send_during(lambda: (edge.stop(), edge.start(), network.converge()),
+                       lambda number: sender.send(receiver.address, b"%d" % number))
+    wait_for(lambda: len(receiver.received) >= sent, "all of them", 10)
+    assert sorted(map(int, receiver.received)) == list(range(sent))
 
 
 def copies_after(network, restart):
