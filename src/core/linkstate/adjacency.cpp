@@ -25,6 +25,8 @@ constexpr Duration kBetweenRestingBeats = 1s;
 constexpr Duration kRestingBeatIsMissed = 1250ms;
 constexpr Duration kPulsesKeepSession = 2s;
 constexpr Duration kShowDigestInterval = 1s;
+// No packet that the neighbour delivered before then can still come back (rule P3).
+constexpr Duration kLongDown = 2s;
 
 }  // namespace
 
@@ -46,8 +48,11 @@ std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endp
     session_->round_trip = std::min(session_->round_trip, round_trip);
     session_->flooder.on_handshake(round_trip);
   }
-  const Handshake::Outcome outcome =
+  Handshake::Outcome outcome =
       handshake_.receive(hello, session_ ? &session_->channel.remote() : nullptr, carrier_, now);
+  if (outcome.reply)
+    outcome.reply->was_long_down =
+        !session_ && report_.neighbor != RouterId::kNone && now >= since() + kLongDown;
   if (outcome.reply && hello.stage != HelloStage::kConfirm) send_hello(*outcome.reply, sender);
   if (session_ && session_->key_check.hear(hello, session_->channel.local())) return std::nullopt;
   if (outcome.is_from_twin) {
@@ -96,6 +101,7 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
               Whereabouts(sender, settings().roams, std::exchange(sightings_, {})),
               Flooder(timers.beat, outcome.round_trip), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
+  session_->was_long_down = hello.was_long_down;
   if (hello.stage == HelloStage::kAnswer) session_->channel.veil();
   session_->show_digest_at = now + kShowDigestInterval;
   if (outcome.early_keys) session_->agreement.begin_with(*outcome.early_keys);

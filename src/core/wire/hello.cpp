@@ -22,6 +22,7 @@ constexpr std::uint8_t kDigestFollows = 4;
 constexpr std::uint8_t kPublicKeyFollows = 8;
 constexpr std::uint8_t kIpv4AddressFollows = 16;
 constexpr std::uint8_t kIpv6AddressFollows = 32;
+constexpr std::uint8_t kWasLongDown = 128;
 
 std::uint8_t flag_of(IpFamily family) {
   return family == IpFamily::kV4 ? kIpv4AddressFollows : kIpv6AddressFollows;
@@ -50,7 +51,8 @@ Bytes encode_hello(const Hello& hello, const SharedKey& key) {
   const std::uint8_t flags =
       (hello.sender.demands_encryption ? kDemandsEncryption : 0) |
       (hello.sender.wants_locators ? kWantsLocators : 0) | (hello.database_digest != 0 ? kDigestFollows : 0) |
-      (hello.public_key ? kPublicKeyFollows : 0) | (hello.sent_to ? flag_of(hello.sent_to->family) : 0);
+      (hello.public_key ? kPublicKeyFollows : 0) | (hello.sent_to ? flag_of(hello.sent_to->family) : 0) |
+      (hello.was_long_down ? kWasLongDown : 0);
   if (flags != 0) append(datagram, kFlagsFollow, flags);
   if (hello.database_digest != 0) append(datagram, hello.database_digest);
   if (hello.public_key) append(datagram, *hello.public_key);
@@ -82,6 +84,7 @@ std::optional<Hello> decode_hello(ByteView datagram) {
   const auto flags = reader.read<std::uint8_t>() == kFlagsFollow ? reader.read<std::uint8_t>() : 0;
   hello.sender.demands_encryption = (flags & kDemandsEncryption) != 0;
   hello.sender.wants_locators = (flags & kWantsLocators) != 0;
+  hello.was_long_down = (flags & kWasLongDown) != 0;
   if ((flags & kDigestFollows) != 0) hello.database_digest = reader.read<std::uint64_t>();
   if ((flags & kPublicKeyFollows) != 0) hello.public_key = reader.read<PublicKey>();
   if ((flags & (kIpv4AddressFollows | kIpv6AddressFollows)) != 0) {

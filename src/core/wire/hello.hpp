@@ -54,6 +54,7 @@ struct Hello {
   std::uint64_t database_digest = 0;
   std::optional<PublicKey> public_key;  // For early keys (rule S9).
   std::optional<IpAddress> sent_to;     // By a port that knows its neighbour only by that (rule S1).
+  bool was_long_down = false;           // The link, at the sender (rule T9).
 };
 
 // 0.9.0 has every capability of 0.10.0, but states no digest.

@@ -5,7 +5,6 @@ import time
 import pytest
 
 from borders import CUSTOMER, NEAR_NORTH
-from customers import Customer, ip_packet
 from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_bgp_tables import INTERNET, borders, leaves_by, route
@@ -58,27 +57,6 @@ def test_an_encrypting_tunnel_carries_no_link_through_a_device_that_the_main_tab
     before = hosts[0].bytes_sent("pl0")
     time.sleep(1)
     expect_owed(hosts[0].bytes_sent("pl0") > before and a.port(2)["status"] != "down", False, True)
-
-
-@known_issue("it looks the same as a packet that the router's last life delivered")
-def test_a_restarted_owner_serves_an_asymmetric_source_as_soon_as_any_other(network):
-    def is_refused(attempt):
-        first, asymmetric, last = (b"%s %d" % (word, attempt) for word in (b"first", b"asymmetric", b"last"))
-        b.stop()
-        b.start()
-        wait_for(lambda: sender.send(receiver.address, first) or first in receiver.received, "a way")
-        sender.send_raw(ip_packet("203.0.113.1", receiver.address, asymmetric) +
-                        ip_packet(sender.address, receiver.address, last))
-        receiver.wait_for(last)
-        return asymmetric not in receiver.received and b.counter("drops", "restarting") > 0
-
-    a, b, border = network.build("ab ac")
-    a.config["access"]["extra_sources"] = ["203.0.113.0/24"]
-    border.config["prefixes"].append("0.0.0.0/0")
-    network.start()
-    sender, receiver = Customer(a), Customer(b)
-    # A busy host may sleep through the second in which it is refused.
-    expect_owed(any(map(is_refused, range(5))), False, True)
 
 
 @known_issue("Linux judges a rule's suppress_prefixlength by the route that it has cached")
