@@ -26,7 +26,7 @@ The rule itself, its 2 s and its ranges are as they were. The search still says 
 The new one agreed on 300,000 drawn networks. The old comparison missed the fault on its one network with costs of 1 to 3; the new one's 3,000 show it once.
 
 **Search.** With the fix, 10,000 schedules with `--restarts` (seeds from 66,200,000) broke promises 1, 2 and 5 nowhere, and none was left unjudged. They compare 4.3 times as many advertisements for promise 5 as ordinary ones. 18 broke recovery.
-Of 30,000 ordinary ones (from 66,100,000), one broke promise 2, by [a second fault of the checker](bug-checker-counts-one-drain-for-two.md), and 32 broke recovery. With both fixes, the gate's 10,000 broke only recovery, in 10.
+Of 30,000 ordinary ones (from 66,100,000), one broke promise 2, by [a second fault of the checker](bug-checker-counts-one-drain-for-two.md), and 32 broke recovery. With both fixes, the gate's 10,000 broke only recovery, in 10, and so did 5,000 more with `--restarts`, in 8.
 
 One of the 32, seed 66114523, also used a failed link, and is not mended. A router took the whole 1.6 s that a stop may take (R7), and left while its neighbour was stalled. The neighbour missed the goodbye,
 and with no other way sent on the link until the session timed out, 2.5 s after the order to stop.
