@@ -98,9 +98,6 @@ class LspReader {
       read_prefix(words[3], words, lsp.wide);
     } else if (begins(words, {"IP", "Reachability:"})) {
       read_prefix(words[2], words, lsp.narrow);
-    } else if (begins(words, {"IPv6", "Reachability:"}) || begins(words, {"MT", "IPv6", "Reachability:"})) {
-      if (const std::optional<IpPrefix> prefix = IpPrefix::parse(words[words[0] == "MT" ? 3 : 2]))
-        lsp.wide.further_prefixes.push_back({*prefix, metric_in(words)});
     } else if (begins(words, {"Hostname:"})) {
       lsp.wide.name = words[1];
     } else if (begins(words, {"Local", "Interface", "IP", "Address(es):"}) && is_in_link_ &&
@@ -154,7 +151,6 @@ class SystemIds {
 void add_fragment(const IgpRouter& fragment, IgpRouter& router) {
   std::ranges::copy(fragment.links, std::back_inserter(router.links));
   std::ranges::copy(fragment.prefixes, std::back_inserter(router.prefixes));
-  std::ranges::copy(fragment.further_prefixes, std::back_inserter(router.further_prefixes));
 }
 
 // A router in transition states both kinds, and keeps to the narrow ones' range.

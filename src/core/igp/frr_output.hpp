@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 
 #include "core/igp/igp_database.hpp"
 
@@ -21,10 +20,5 @@ struct FrrDialect {
 
 extern const FrrDialect kFrrOspf;
 extern const FrrDialect kFrrIsis;
-
-// What OSPFv3's routers advertise, by their ids. FRR lists no costs there, so only the kinds of route are
-// told apart. Throws InputError.
-using PrefixesByRouter = std::map<std::string, std::vector<FurtherPrefix>>;
-PrefixesByRouter ospf3_prefixes(const AskFrr& ask);
 
 }  // namespace plantain

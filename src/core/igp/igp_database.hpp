@@ -32,21 +32,12 @@ struct IgpPrefix {
   bool operator==(const IgpPrefix&) const = default;
 };
 
-// One that no tunnel ends in: another area's, an external one, or an IPv6 one.
-struct FurtherPrefix {
-  IpPrefix prefix;
-  std::uint64_t cost = 0;  // Its upper half decides before any distance does.
-
-  bool operator==(const FurtherPrefix&) const = default;
-};
-
 struct IgpRouter {
   std::string id;
   std::string name;  // May be empty.
   bool is_overloaded = false;
   std::vector<IgpLink> links;
   std::vector<IgpPrefix> prefixes;  // IPv4.
-  std::vector<FurtherPrefix> further_prefixes;
 
   bool operator==(const IgpRouter&) const = default;
 };

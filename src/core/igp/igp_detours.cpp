@@ -31,42 +31,30 @@ std::vector<Cost> distances_from(RouterId self, const IgpMap& map, bool is_for_t
 
 }  // namespace
 
-IgpDetours::IgpDetours(std::shared_ptr<const IgpMap> map, RouterId self, std::set<IpPrefix> once_advertised)
-    : map_(std::move(map)),
-      once_advertised_(std::move(once_advertised)),
-      distances_(distances_from(self, *map_, false)),
-      distances_for_tunnels_(distances_from(self, *map_, true)) {}
-
-std::span<const IgpMap::Advertiser> IgpDetours::origins_for(const IpPrefix& prefix) const {
-  std::span<const IgpMap::Advertiser> origins = map_->origins_of(prefix);
-  if (!once_advertised_.contains(prefix)) return origins;
-  for (std::uint8_t length = prefix.length; origins.empty() && length-- > 0;)
-    origins = map_->origins_of({prefix.address.masked(length), length});
-  return origins;
+IgpDetours::IgpDetours(const IgpMap& map, RouterId self) {
+  const std::vector<Cost> by_igp = distances_from(self, map, false);
+  const std::vector<Cost> by_tunnels = distances_from(self, map, true);
+  for (const auto& [id, node] : map.upgraded()) {
+    if (by_tunnels[node] > by_igp[node]) owners_.insert(id);
+  }
 }
 
-bool IgpDetours::operator()(const IpPrefix& prefix, RouterId owner) const {
-  const auto box = map_->upgraded().find(owner);
-  if (box == map_->upgraded().end()) return false;
-  if (distances_for_tunnels_[box->second] > distances_[box->second]) return true;
-  std::map<Cost, std::vector<Node>> by_distance;
-  for (const auto& [node, cost] : origins_for(prefix)) {
-    if (node == box->second) return false;
-    if (distances_[node] != kUnusable) by_distance[distances_[node] + cost].push_back(node);
-  }
-  if (by_distance.empty()) return false;
-  std::set<Node> on_the_way;
-  for (std::vector<Node>& pending = by_distance.begin()->second; !pending.empty();) {
+std::vector<IgpMap::ArcIndex> links_towards_boxes(const IgpMap& map, RouterId self) {
+  if (!map.upgraded().contains(self)) return {};
+  const Node own = map.upgraded().at(self);
+  std::vector<bool> is_reached(map.routers().size());
+  std::vector<Node> pending;
+  for (const auto& [id, node] : map.upgraded()) pending.push_back(node);
+  while (!pending.empty()) {
     const Node node = pending.back();
     pending.pop_back();
-    for (const IgpMap::ArcIndex index : map_->routers()[node].in) {
-      const IgpMap::Arc& arc = map_->arcs()[index];
-      if (distances_[arc.from] != kUnusable && distances_[arc.from] + arc.cost == distances_[node] &&
-          on_the_way.insert(arc.from).second)
-        pending.push_back(arc.from);
-    }
+    if (node == own || is_reached[node]) continue;
+    is_reached[node] = true;
+    for (const IgpMap::ArcIndex index : map.routers()[node].out) pending.push_back(map.arcs()[index].to);
   }
-  return !on_the_way.contains(box->second);
+  std::vector<IgpMap::ArcIndex> links = map.routers()[own].out;
+  std::erase_if(links, [&](IgpMap::ArcIndex index) { return !is_reached[map.arcs()[index].to]; });
+  return links;
 }
 
 }  // namespace plantain

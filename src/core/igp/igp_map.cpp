@@ -47,8 +47,6 @@ IgpMap::IgpMap(const IgpArea& area, const IpPrefix& markers) : area_(area.name) 
     const Node node = nodes[id] = stated.size();
     stated.push_back(router);
     for (const auto& [prefix, cost] : router->prefixes) prefixes_[prefix].push_back({node, cost});
-    for (const auto& [prefix, cost] : router->further_prefixes)
-      further_prefixes_[prefix].push_back({node, cost});
   }
   name_routers(stated);
   find_upgraded(markers);
@@ -196,22 +194,6 @@ void IgpMap::add_lans(std::span<const IgpRouter* const> stated) {
       for (const auto& [to, back] : members) {
         if (to != from) arcs_[add_arc(from, to, *link)].link = fmt::format("LAN {}", id);
       }
-    }
-  }
-}
-
-std::span<const IgpMap::Advertiser> IgpMap::origins_of(const IpPrefix& prefix) const {
-  for (const auto* known : {&prefixes_, &further_prefixes_}) {
-    if (const auto found = known->find(prefix); found != known->end()) return found->second;
-  }
-  return {};
-}
-
-void IgpMap::list_boxes_prefixes(std::set<IpPrefix>& prefixes) const {
-  const auto is_box = [this](const Advertiser& advertiser) { return is_upgraded(advertiser.node); };
-  for (const auto* known : {&prefixes_, &further_prefixes_}) {
-    for (const auto& [prefix, origins] : *known) {
-      if (std::ranges::any_of(origins, is_box)) prefixes.insert(prefix);
     }
   }
 }

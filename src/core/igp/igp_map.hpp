@@ -56,11 +56,6 @@ class IgpMap {
   bool is_upgraded(Node node) const { return routers_[node].upgraded != RouterId::kNone; }
   // The arcs from upgraded routers by which tunnels can leave.
   const std::vector<ArcIndex>& interfaces() const { return interfaces_; }
-  // Of exactly this prefix, which may be a further one.
-  std::span<const Advertiser> origins_of(const IpPrefix& prefix) const;
-  // Adds those that an upgraded router advertises.
-  void list_boxes_prefixes(std::set<IpPrefix>& prefixes) const;
-  bool has_further_prefixes() const { return !further_prefixes_.empty(); }
   // Of the longest prefix that holds all of `subnet`.
   std::span<const Advertiser> advertisers(const IpPrefix& subnet) const;
   // What the database has and Plantain cannot use, as sentences for the operator.
@@ -82,7 +77,6 @@ class IgpMap {
   std::map<RouterId, Node> upgraded_;
   std::vector<ArcIndex> interfaces_;
   std::map<IpPrefix, std::vector<Advertiser>> prefixes_;
-  std::map<IpPrefix, std::vector<Advertiser>> further_prefixes_;
   std::vector<std::string> unusable_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "common/input/input_error.hpp"
 #include "core/igp/igp_detours.hpp"
+#include "core/igp/link_addresses.hpp"
 #include "core/igp/own_tunnels.hpp"
 
 namespace plantain {
@@ -40,6 +41,15 @@ void write_numbers(const std::filesystem::path& file, const std::string& text) t
   spdlog::warn("cannot store the tunnels' port numbers: {}", error.what());
 }
 
+std::vector<IpPrefix> devices_prefixes(const RouterConfig& config) {
+  const auto& all = config.router.prefixes.sorted();
+  if (config.access.tun_prefixes.empty()) return {all.begin(), all.end()};
+  std::vector<IpPrefix> covered;
+  std::ranges::set_difference(all, PrefixCover(config.access.tun_prefixes).not_covered(all),
+                              std::back_inserter(covered));
+  return covered;
+}
+
 }  // namespace
 
 IgpAgent::IgpAgent(const RouterConfig& config, Listener listener)
@@ -50,6 +60,8 @@ IgpAgent::IgpAgent(const RouterConfig& config, Listener listener)
           {config.listen.address, static_cast<std::uint16_t>(config.listen.port + kIntroductionPortOffset)}),
       host_(self_, config.access.tun, socket_),
       keys_(config.router.keys),
+      prefixes_(config.access.tun, devices_prefixes(config)),
+      probes_(draw_nonce),
       state_(config),
       published_(state_),
       reader_(self_, state_.config),
@@ -57,7 +69,7 @@ IgpAgent::IgpAgent(const RouterConfig& config, Listener listener)
       disk_([] { set_up_thread("igp-state"); }) {}
 
 void IgpAgent::reconfigure(const RouterConfig& config) {
-  new_order_.put({IgpState(config).config, config.router.keys});
+  new_order_.put({IgpState(config).config, config.router.keys, devices_prefixes(config)});
   thread_.wake();
 }
 
@@ -77,32 +89,47 @@ StepThread::Rest IgpAgent::step() {
   const Instant now = Instant::clock::now();
   if (!ports_) {
     socket_.set_mark(kLinkMark);
+    socket_.allow_any_source();
     stored_numbers_ = read_numbers(numbers_file_);
     ports_ = std::make_unique<TunnelPorts>(self_, PortNumbers(stored_numbers_, now), draw_nonce);
   }
   take_order(now);
   take_routes(now);
-  if (now >= poll_at_) follow_igp(now);
+  if (now >= poll_at_) {
+    follow_igp(now);
+    follow_prefixes();
+  }
   const std::span<const ReceivedMessage> messages = socket_.receive(batch_);
   for (const ReceivedMessage& message : messages) {
     const std::optional<Introduction> heard = decode_introduction(message.bytes, keys_);
-    if (heard && heard->from == message.sender.address) ports_->hear(*heard, now);
+    const IpAddress& source = message.sender.address;
+    if (!heard || (source != heard->from && !state_.config.markers.contains(source))) continue;
+    ports_->hear(*heard, now);
+    probes_.hear(*heard);
   }
   const std::vector<TunnelPorts::Outgoing> outgoing = ports_->advance(Instant::clock::now());
-  if (ports_->take_news()) publish();
-  for (const auto& [introduction, interface] : outgoing) {
-    const Endpoint to{introduction.to, static_cast<std::uint16_t>(state_.udp_port + kIntroductionPortOffset)};
-    if (const unsigned index = ::if_nametoindex(interface.c_str()))
-      socket_.send({to, {introduction.from, index}}, encode_introduction(introduction, keys_.front()));
-  }
+  const bool has_new_ports = ports_->take_news();
+  if (has_new_ports) probes_.follow(ports_->ports());
+  const std::vector<SourceProbes::Probe> probes = probes_.advance(state_.spare, now);
+  if (probes_.take_news() || has_new_ports || state_.moved != published_.moved) publish();
+  for (const TunnelPorts::Outgoing& each : outgoing) send(each, each.introduction.from);
+  for (const SourceProbes::Probe& probe : probes) send(probe, probe.source);
   if (messages.size() == batch_.capacity()) return {now + kRestFromFlood};
   return {poll_at_, socket_.descriptor()};
+}
+
+void IgpAgent::send(const TunnelPorts::Outgoing& outgoing, const IpAddress& source) {
+  const auto& [introduction, interface] = outgoing;
+  const Endpoint to{introduction.to, static_cast<std::uint16_t>(state_.udp_port + kIntroductionPortOffset)};
+  if (const unsigned index = ::if_nametoindex(interface.c_str()))
+    socket_.send({to, {source, index}}, encode_introduction(introduction, keys_.front()));
 }
 
 void IgpAgent::take_order(Instant now) {
   const std::unique_ptr<Order> order = new_order_.take();
   if (!order) return;
   keys_ = order->keys;
+  prefixes_.set(std::move(order->prefixes));
   if (std::exchange(state_.config, order->igp) == order->igp) return;
   reader_ = {self_, state_.config};
   poll_at_ = now;
@@ -147,10 +174,11 @@ void IgpAgent::follow_igp(Instant now) try {
   const bool has_news = is_outdated || host_.has_new_addresses();
   if (has_news) choice_ = choose_on(map);
   host_.keep();
+  host_.find_backbone(*map, self_, state_.config.markers);
   if (!has_news && state_.map) return;
   if (std::exchange(state_.map, map) != map) {
-    map->list_boxes_prefixes(once_advertised_);
-    state_.is_detour = std::make_shared<DetourTest>(IgpDetours(map, self_, once_advertised_));
+    state_.is_detour = std::make_shared<DetourTest>(IgpDetours(*map, self_));
+    state_.spare = spare_addresses(state_.config.markers, *map);
   }
   state_.unusable = choice_.unusable;
   state_.problem.clear();
@@ -162,7 +190,19 @@ void IgpAgent::follow_igp(Instant now) try {
   ports_->want({}, Instant::clock::now());
 }
 
+void IgpAgent::follow_prefixes() try {
+  if (!state_.map || state_.map->upgraded().size() < 2) return;
+  const RouterId far = std::ranges::find_if(state_.map->upgraded(), [this](const auto& box) {
+                         return box.first != self_;
+                       })->first;
+  prefixes_.look(host_.backbone(), marker_of(far, state_.config.markers).address);
+  state_.moved = prefixes_.moved();
+} catch (const std::runtime_error& error) {
+  spdlog::debug("igp: {}", error.what());
+}
+
 void IgpAgent::publish() {
+  state_.with_spare_sources = probes_.passing();
   state_.ports = ports_->ports();
   state_.without_number = ports_->without_number();
   listener_(std::make_shared<const IgpState>(state_));

@@ -1,4 +1,4 @@
-// Makes a router's ports from its host's IGP (rules I1 to I9). It has a thread of its own, since FRR and the
+// Makes a router's ports from its host's IGP (rules I1 to I11). It has a thread of its own, since FRR and the
 // kernel can keep it waiting, and hands the control thread each new IgpState. Whatever goes wrong, it drains
 // the ports and says why, and so traffic stays with the IGP.
 #pragma once
@@ -8,6 +8,7 @@
 #include "daemon/igp/igp_host.hpp"
 #include "daemon/igp/igp_reader.hpp"
 #include "daemon/igp/igp_state.hpp"
+#include "daemon/igp/moved_prefixes.hpp"
 #include "daemon/process/background_thread.hpp"
 #include "daemon/process/step_thread.hpp"
 
@@ -32,6 +33,7 @@ class IgpAgent {
   struct Order {
     IgpConfig igp;
     std::vector<SharedKey> keys;
+    std::vector<IpPrefix> prefixes;  // That are delivered by the device.
   };
 
   struct Choice {
@@ -47,6 +49,8 @@ class IgpAgent {
   void take_order(Instant now);
   void take_routes(Instant now);
   void follow_igp(Instant now);
+  void follow_prefixes();
+  void send(const TunnelPorts::Outgoing& outgoing, const IpAddress& source);
   void publish();
 
   const RouterId self_;
@@ -60,7 +64,8 @@ class IgpAgent {
 
   std::vector<SharedKey> keys_;
   std::shared_ptr<const RouteTable> routes_;
-  std::set<IpPrefix> once_advertised_;  // In the IGP, by a box.
+  MovedPrefixes prefixes_;
+  SourceProbes probes_;
   IgpState state_;
   IgpState published_;
   IgpReader reader_;

@@ -5,6 +5,7 @@
 #include <net/if.h>
 #include <netinet/in.h>
 
+#include "core/igp/igp_detours.hpp"
 #include "core/igp/link_addresses.hpp"
 #include "runtime/netlink/interface_settings.hpp"
 #include "runtime/netlink/reverse_path.hpp"
@@ -70,6 +71,25 @@ std::vector<LocalTunnel> IgpHost::locate(std::span<const Tunnel> tunnels,
     unusable.push_back(fmt::format("the database gives this router an address in {}, and the host has none",
                                    to_string(address)));
   return located;
+}
+
+// The map has no address for a LAN or an unnumbered link, but the host's routes show those that are in use.
+void IgpHost::find_backbone(const IgpMap& map, RouterId self, const IpPrefix& markers) {
+  backbone_.clear();
+  bool are_all_known = true;
+  for (const IgpMap::ArcIndex index : links_towards_boxes(map, self)) {
+    const std::optional<IpPrefix>& subnet = map.arcs()[index].address;
+    const auto own = subnet ? addresses_.lower_bound(subnet->address) : addresses_.end();
+    if (subnet && own != addresses_.end() && subnet->contains(own->first)) {
+      backbone_.insert(static_cast<int>(::if_nametoindex(own->second.c_str())));
+    } else {
+      are_all_known = false;
+    }
+  }
+  for (const auto& [id, node] : map.upgraded()) {
+    if (!are_all_known && id != self)
+      backbone_.insert(kernel_way_to(Endpoint{marker_of(id, markers).address}));
+  }
 }
 
 void IgpHost::keep() {

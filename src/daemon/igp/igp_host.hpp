@@ -19,6 +19,9 @@ class IgpHost {
   // Sets the host up for those last located, or mends that. Throws std::runtime_error, with why it cannot
   // carry them.
   void keep();
+  // Finds the interfaces that lead to other upgraded routers, among the addresses that locate() last saw.
+  void find_backbone(const IgpMap& map, RouterId self, const IpPrefix& markers);
+  const std::set<int>& backbone() const { return backbone_; }
   // Whether locate() might now give another answer.
   bool has_new_addresses() const;
   // For any thread.
@@ -33,6 +36,7 @@ class IgpHost {
   Addresses addresses_;
   std::map<std::string, IpAddress> gateways_;  // By interface.
   std::set<std::string> in_use_;
+  std::set<int> backbone_;
   FirstHops first_hops_;
   std::optional<CaptureLease> lease_;
 };

@@ -21,7 +21,6 @@ class IgpReader {
   const std::vector<std::string>& other_areas() const { return other_areas_; }
 
  private:
-  void read_ospf3(Instant now);
   void read_database(FrrTerminal& terminal);
 
   RouterId self_;
@@ -29,8 +28,6 @@ class IgpReader {
   std::optional<FrrTerminal> terminal_;
   std::string version_;
   Instant read_anyway_at_{};
-  PrefixesByRouter ospf3_prefixes_;
-  Instant read_ospf3_at_{};
   std::vector<IgpArea> areas_;  // The map's, and the preferred level if there is one.
   std::unique_ptr<const IgpMap> preferred_;
   std::shared_ptr<const IgpMap> map_;

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/words.hpp"
 #include "daemon/status/directory.hpp"
+#include "runtime/udp/strand_sources.hpp"
 
 namespace plantain {
 namespace {
@@ -14,6 +16,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t kMostLinesLogged = 10;
+constexpr std::size_t kMostPrefixesNamed = 100;
 
 std::string summary_of(const IgpState& state) {
   if (!state.map) return {};
@@ -26,6 +29,11 @@ std::set<std::string> complaints_of(const IgpState& state) {
   std::set<std::string> all(state.unusable.begin(), state.unusable.end());
   if (state.without_number > 0)
     all.insert(fmt::format("{} tunnels wait for a free port number", state.without_number));
+  for (const IpPrefix& prefix : state.moved | std::views::take(kMostPrefixesNamed))
+    all.insert(
+        fmt::format("{} is left to the IGP, since no circuit of this router leads there", to_string(prefix)));
+  if (state.moved.size() > kMostPrefixesNamed)
+    all.insert(fmt::format("{} more prefixes are left to the IGP", state.moved.size() - kMostPrefixesNamed));
   return all;
 }
 
@@ -68,6 +76,20 @@ std::map<PortNumber, std::string> IgpState::interfaces() const {
     if (port.far_end) names[port.number] = port.interface;
   }
   return names;
+}
+
+void IgpState::set_sources(StrandSources& sources) const {
+  for (std::size_t slot = 0; slot < kPortSlots; ++slot) {
+    const auto port = static_cast<PortNumber>(slot);
+    sources.set(port, spare.first, with_spare_sources.contains(port) ? spare.count : 0);
+  }
+}
+
+PrefixSet IgpState::without_moved(PrefixSet prefixes) const {
+  if (moved.empty()) return prefixes;
+  std::vector<IpPrefix> left;
+  std::ranges::set_difference(prefixes.sorted(), moved, std::back_inserter(left));
+  return PrefixSet(std::move(left));
 }
 
 bool IgpState::has_tunnel_to(const IpAddress& address) const {
@@ -121,6 +143,7 @@ json igp_view(const IgpState& state, std::span<const PortReport> reports, const 
          {"interface", port.interface},
          {"local_address", to_string(port.address)},
          {"neighbor_address", port.far_end ? to_string(port.far_end->address) : to_string(far.address)},
+         {"spare_sources", state.with_spare_sources.contains(port.number) ? state.spare.count : 0},
          {"cost", near.cost},
          {"stock_routers", port.tunnel.stock_routers},
          {"risk_groups", port.tunnel.links}});

@@ -4,13 +4,14 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "core/forward/prefix_routes.hpp"
-#include "core/igp/tunnel_ports.hpp"
+#include "core/igp/spare_sources.hpp"
 #include "core/linkstate/port_report.hpp"
 #include "daemon/config/igp_config.hpp"
 
 namespace plantain {
 
 class Directory;
+class StrandSources;
 
 struct IgpState {
   // Before anything is read. `router` has an [igp].
@@ -18,6 +19,8 @@ struct IgpState {
 
   std::vector<PortSettings> port_settings() const;
   std::map<PortNumber, std::string> interfaces() const;
+  void set_sources(StrandSources& sources) const;
+  PrefixSet without_moved(PrefixSet prefixes) const;
   bool has_tunnel_to(const IpAddress& address) const;
   // Those that any router's link is advertised with, in the order in which its packets meet them.
   std::vector<std::string> stock_routers_on(Address link, const GraphShape& shape) const;
@@ -30,6 +33,9 @@ struct IgpState {
   std::vector<std::string> unusable;
   std::vector<TunnelPort> ports;
   std::size_t without_number = 0;
+  AddressRun spare;
+  std::set<PortNumber> with_spare_sources;
+  std::set<IpPrefix> moved;  // Of this router's prefixes.
 };
 
 void log_changes(const IgpState& before, const IgpState& after);

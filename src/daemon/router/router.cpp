@@ -11,6 +11,7 @@
 #include "daemon/igp/igp_agent.hpp"
 #include "daemon/ports/udp_control_underlay.hpp"
 #include "daemon/process/watched_step.hpp"
+#include "runtime/udp/strand_sources.hpp"
 
 namespace plantain {
 namespace {
@@ -37,7 +38,8 @@ constexpr Duration kJunkMemory = 10s;
 constexpr Duration kStrangersInterval = 10ms;
 
 DataPlaneSettings data_plane_settings(const RouterConfig& config, const CustomerSide& customers,
-                                      const ControlUnderlay& control) {
+                                      const ControlUnderlay& control,
+                                      std::shared_ptr<const StrandSources> sources) {
   const int pulse_socket = control.descriptor(Channel::kData, Origin::kNeighbor);
   DataPlaneSettings settings{.listen = config.listen,
                              .workers = config.workers,
@@ -45,7 +47,8 @@ DataPlaneSettings data_plane_settings(const RouterConfig& config, const Customer
                              .udp_gro = config.udp_gro,
                              .udp_gso = config.udp_gso,
                              .batching = config.batching,
-                             .is_beside_igp = config.igp.has_value()};
+                             .is_beside_igp = config.igp.has_value(),
+                             .strand_sources = std::move(sources)};
   const AccessConfig& access = config.access;
   if (access.listen) settings.access = {*access.listen, access.peer, access.bundle, access.allow_remote};
   if (customers.device()) settings.tun = {customers.device(), access.tun_prefixes};
@@ -94,7 +97,8 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& fo
       interfaces_(config.interfaces),
       sockets_(open_underlay(config, wiring), config.router.ports),
       customers_(config),
-      data_(data_plane_settings(config, customers_, underlay_), wiring.rewire_worker),
+      strand_sources_(config.igp ? std::make_shared<StrandSources>() : nullptr),
+      data_(data_plane_settings(config, customers_, underlay_, strand_sources_), wiring.rewire_worker),
       state_(folder),
       recorder_(config.router.id, plane_, data_, now_),
       on_event_(wiring.on_event),
@@ -311,7 +315,7 @@ void Router::leave() {
 void Router::change_settings(RouterSettings settings) {
   settings.drained |= stop_.has_value();
   settings.prefixes_drained |= stop_.has_value();
-  settings.prefixes = customers_.prefixes();
+  settings.prefixes = igp_ ? igp_->without_moved(customers_.prefixes()) : customers_.prefixes();
   interfaces_.fill_in(settings.ports);
   plane_.reconfigure(std::move(settings), path_settings_, now_);
   sockets_.set_ports(plane_.settings().ports);  // Only now, since a removed port says goodbye.
@@ -347,14 +351,16 @@ void Router::set_trial_end(Instant end) {
 }
 
 void Router::follow_igp(std::shared_ptr<const IgpState> state) {
+  const bool has_same_prefixes = igp_->moved == state->moved;
   igp_ = std::move(state);
+  igp_->set_sources(*strand_sources_);
   customers_.avoid(igp_->is_detour);
   interfaces_.set_names(igp_->interfaces());
   interfaces_.look_up();
   RouterSettings next = settings();
   next.ports = igp_->port_settings();
   interfaces_.fill_in(next.ports);
-  if (next.ports == settings().ports) return;
+  if (next.ports == settings().ports && has_same_prefixes) return;
   change_settings(std::move(next));
   update_carrier();
 }

@@ -116,6 +116,7 @@ class Router final : private ControlShell {
   ControlUnderlay& underlay_ = sockets_.underlay();
   std::optional<CarrierWatch> carrier_watch_;
   CustomerSide customers_;
+  const std::shared_ptr<StrandSources> strand_sources_;  // Null without [igp].
   DataPlane data_;
   Prober prober_{data_};
   StateFolder& state_;

@@ -10,6 +10,7 @@
 
 namespace plantain {
 
+class StrandSources;
 class TunDevice;
 
 // What each socket asks for at first.
@@ -51,7 +52,8 @@ struct DataPlaneSettings {
   bool udp_gro = true;
   bool udp_gso = true;
   Batching batching = Batching::kAdaptive;
-  bool is_beside_igp = false;  // Its links are tunnels across stock routers.
+  bool is_beside_igp = false;                           // Its links are tunnels across stock routers.
+  std::shared_ptr<const StrandSources> strand_sources;  // May be null.
 
   bool operator==(const DataPlaneSettings&) const = default;
 };

@@ -162,6 +162,8 @@ void UdpSocket::set_mark(std::uint32_t mark) { set_option(descriptor(), SOL_SOCK
 
 std::uint32_t UdpSocket::mark() const { return get_option<std::uint32_t>(descriptor(), SOL_SOCKET, SO_MARK); }
 
+void UdpSocket::allow_any_source() { set_option(descriptor(), SOL_IP, IP_TRANSPARENT, 1); }
+
 std::optional<std::size_t> path_mtu(const Destination& to) {
   const FileDescriptor socket(open_socket(to.endpoint.address.family));
   set_option(socket.get(), SOL_SOCKET, SO_BINDTOIFINDEX, static_cast<int>(to.outlet.interface));

@@ -88,6 +88,8 @@ class UdpSocket {
   // On all that it sends from now on. Without CAP_NET_ADMIN there is none, and no rule that needs one either.
   void set_mark(std::uint32_t mark);
   std::uint32_t mark() const;
+  // Lets an outlet name an IPv4 address that the host lacks. It needs CAP_NET_ADMIN.
+  void allow_any_source();
 
  private:
   void forbid_fragments(bool forbids);

@@ -37,7 +37,7 @@ UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoC
               open_inlet(Inlet::kExpedited, worker, settings, counters)},
       own_source_port_(source_port_for(worker, settings)),
       sender_(own_source_port_ ? *own_source_port_ : socket_, counters, on_smaller_size, settings.udp_gso,
-              strand_ports_of_each(settings.workers)),
+              strand_ports_of_each(settings.workers), settings.strand_sources),
       data_port_sender_(socket_, counters, std::move(on_smaller_size), settings.udp_gso),
       pulse_socket_(worker == 0 ? settings.pulse_socket : -1),
       coalesces_by_lane_(settings.udp_gro && settings.workers > 1) {

@@ -43,6 +43,7 @@ UdpSocket* UnderlaySender::socket_of(Strand strand) try {
   socket = std::make_unique<UdpSocket>(Endpoint{socket_.local_endpoint().address, 0});
   socket->ask_for_receive_buffer(0);  // Nobody reads it.
   socket->set_mark(socket_.mark());
+  if (sources_) socket->allow_any_source();
   return socket.get();
 } catch (const std::system_error&) {
   return nullptr;
@@ -53,7 +54,8 @@ UdpSocket* UnderlaySender::socket_of(Strand strand) try {
 int UnderlaySender::send_part(const Burst& burst, ByteView bytes, std::size_t segment_size) {
   if (burst.crosses_nat) return socket_.send(burst.to, bytes, segment_size);
   if (UdpSocket* const socket = socket_of(burst.strand)) {
-    if (const int error = socket->send(burst.to, bytes, segment_size); error != EAGAIN) return error;
+    const Destination to = sources_ ? sources_->destination_of(burst) : burst.to;
+    if (const int error = socket->send(to, bytes, segment_size); error != EAGAIN) return error;
   }
   std::unique_ptr<SocketGroup>& own = own_sockets_[raw(burst.port)];
   if (!own) {

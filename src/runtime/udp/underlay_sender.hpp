@@ -8,6 +8,7 @@
 
 #include "runtime/base/io_counters.hpp"
 #include "runtime/udp/socket_group.hpp"
+#include "runtime/udp/strand_sources.hpp"
 #include "runtime/udp/underlay.hpp"
 
 namespace plantain {
@@ -18,11 +19,13 @@ class UnderlaySender {
   using SizeListener = std::function<void(PortNumber, std::size_t)>;
 
   UnderlaySender(SocketGroup& socket, IoCounters& counters, SizeListener on_smaller_size,
-                 bool may_segment = true, std::size_t strand_ports = kStrands)
+                 bool may_segment = true, std::size_t strand_ports = kStrands,
+                 std::shared_ptr<const StrandSources> sources = nullptr)
       : socket_(socket),
         counters_(counters),
         on_smaller_size_(std::move(on_smaller_size)),
         may_segment_(may_segment),
+        sources_(std::move(sources)),
         strand_sockets_(strand_ports) {}
 
   void send(const Burst& burst);
@@ -37,6 +40,7 @@ class UnderlaySender {
   IoCounters& counters_;
   SizeListener on_smaller_size_;
   bool may_segment_;
+  std::shared_ptr<const StrandSources> sources_;
   std::vector<std::unique_ptr<UdpSocket>> strand_sockets_;  // Each from when it is first needed.
   std::array<std::unique_ptr<SocketGroup>, kPortSlots> own_sockets_;
   std::array<std::uint8_t, kPortSlots> bursts_to_send_singly_{};
