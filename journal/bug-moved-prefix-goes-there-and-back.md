@@ -20,3 +20,14 @@ Another independent model-run test of hosts found two more ways, both as old as 
 
 - **The IGP had the prefix nowhere, and its backup was a covering one.** That now counts for a prefix that a box has once advertised. Counting it always would have ended the capture of prefixes that only Plantain carries, wherever the IGP has a default route. So a router that starts after the withdrawal still misses it, which has an expected failure. Test: `test_a_prefix_that_the_igp_has_withdrawn_is_left_to_its_covering_route`.
 - **The prefix was a LAN's,** which is in no router's LSA. Each member now has it. Test: `FrrOspf.ReadsLinksLansAndPrefixesOfLivingRouters`; the finder's script then saw no detour.
+
+## The model gave way to asking the owner's kernel
+
+Three cases were still open: over 5,000 external routes, a covering prefix that is another box's, and a withdrawal before the ingress started. The last cannot be mended at the ingress, where a withdrawn prefix looks just like one that only Plantain carries. The second needs every router's own prefix table to lose the prefix.
+The owner knows both, so it now withdraws what its kernel would send back (rule I11). The reading of summaries, external routes, LANs' prefixes, IPv6 prefixes and OSPFv3 went, with the memory of what was once advertised.
+
+- **Stock routers behind a box** were the first reason against this. A link counts as leading back only if another box can be reached by it, so those keep their capture. What is lost: prefixes of stock routers that two boxes lead to stay with the IGP. Deciding those for each ingress needs the owner's metric on the wire, and external routes of type 2 have none that adds up.
+- **One look-up is not enough.** An aggregate with no route of its own matches the default route, though the box serves parts of it, and only Plantain may be able to carry those. Such a prefix is decided by listing the kernel's routes, 10 ms at a time. The copy of the main table was no use: it knows no interfaces, rules or local addresses.
+- **A circuit with no carrier** keeps its route, and swallowed the packets at the owner. That now withdraws the prefix too.
+- An ingress no longer checks an owner that runs 0.10.0.
+- **Tests:** `test_moved_prefixes.py`, and the four earlier ones unchanged.

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "common/input/input_error.hpp"
 #include "igp/frr_samples.hpp"
@@ -35,79 +34,7 @@ TEST(FrrOspf, ReadsLinksLansAndPrefixesOfLivingRouters) {
           IgpRouter{.id = "10.0.0.2",
                     .links = {{"10.0.0.1", 10, prefix("10.128.0.1/32")},
                               {"10.129.0.2", 10, prefix("10.129.0.1/32"), true}},
-                    .prefixes = {{prefix("10.128.0.0/31"), 10}},
-                    .further_prefixes = {{prefix("10.129.0.0/24"), 10}}}));
-}
-
-TEST(FrrOspf, GivesARouterTheRoutesOfOtherAreasThatItLeadsToInOrderOfPreference) {
-  const auto lsa = [](const std::string& id, const std::string& origin, const std::string& rest) {
-    return R"({"networkMask":8,"linkStateId":")" + id + R"(","advertisingRouter":")" + origin + "\"," + rest +
-           "}";
-  };
-  const std::map<std::string_view, std::string> answers{
-      {"show ip ospf json",
-       R"({"lsaExternalCounter":4,"areas":{"0.0.0.0":{"lsaSummaryNumber":1,"lsaAsbrNumber":1}}})"},
-      {"show ip ospf database summary json",
-       R"({"summaryLinkStates":{"areas":{"0.0.0.0":[)" +
-           lsa("1.0.0.0", "10.0.0.2", R"("lsaAge":1,"tos0Metric":900)") + "]}}}"},
-      {"show ip ospf database asbr-summary json",
-       R"({"asbrSummaryLinkStates":{"areas":{"0.0.0.0":[)" +
-           lsa("10.0.0.9", "10.0.0.2", R"("lsaAge":1,"tos0Metric":5)") + "]}}}"},
-      {"show ip ospf database external json",
-       R"({"asExternalLinkStates":[)" +
-           lsa("2.255.255.255", "10.0.0.9", R"("lsaAge":1,"metricType":"E1","metric":70)") + "," +
-           lsa("3.0.0.0", "10.0.0.2", R"("lsaAge":1,"metricType":"E2","metric":1)") + "," +
-           lsa("4.0.0.0", "10.0.0.2", R"("lsaAge":3600,"metricType":"E2","metric":1)") + "," +
-           lsa("5.0.0.0", "10.0.0.8", R"("lsaAge":1,"metricType":"E2","metric":1)") + "]}"}};
-  const std::vector<IgpArea> areas = kFrrOspf.database([&](std::string_view command) {
-    return answers.contains(command) ? answers.at(command) : std::string(kOspfDatabase);
-  });
-  const std::vector<FurtherPrefix>& found = areas.at(0).routers.at(1).further_prefixes;
-  const auto is = [](const char* text) { return testing::Field(&FurtherPrefix::prefix, prefix(text)); };
-  EXPECT_THAT(found, ElementsAre(is("10.129.0.0/24"), is("1.0.0.0/8"), is("2.0.0.0/8"), is("3.0.0.0/8")));
-  EXPECT_TRUE(std::ranges::is_sorted(found, {}, &FurtherPrefix::cost));
-}
-
-// A known issue: the daemon does nothing else while it prints them.
-TEST(FrrOspf, StillReadsNoExternalRoutesWhereThereAreOverFiveThousand) {
-  const auto count_read_among = [](int externals) {
-    const std::map<std::string_view, std::string> answers{
-        {"show ip ospf json",
-         R"({"areas":{"0.0.0.0":{}},"lsaExternalCounter":)" + std::to_string(externals) + "}"},
-        {"show ip ospf database external json",
-         R"({"asExternalLinkStates":[{"networkMask":8,"linkStateId":"3.0.0.0","advertisingRouter":"10.0.0.2",)"
-         R"("lsaAge":1,"metricType":"E2","metric":1}]})"}};
-    const std::vector<IgpArea> areas = kFrrOspf.database([&](std::string_view command) {
-      return answers.contains(command) ? answers.at(command) : std::string(kOspfDatabase);
-    });
-    return areas.at(0).routers.at(1).further_prefixes.size() - 1;  // Its LAN.
-  };
-  EXPECT_EQ(count_read_among(5000), 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_read_among(5001), 1U), "Which is: 0");
-}
-
-TEST(FrrOspf, ReadsTheLivingPrefixesOfOspf3InOrderOfPreference) {
-  const PrefixesByRouter found =
-      ospf3_prefixes(answering(R"({"areaScopedLinkStateDb":[{"areaId":"0.0.0.0","lsa":[
-    {"type":"Rtr","advRouter":"10.0.0.1","age":8,"payload":"10.0.0.2/0.0.0.2"},
-    {"type":"INP","advRouter":"10.0.0.1","age":3600,"payload":"fd00:1::/64"},
-    {"type":"INP","advRouter":"10.0.0.2","age":9,"payload":"fd00:2::/64"},
-    {"type":"IAP","advRouter":"10.0.0.2","age":4,"payload":"fd00:3::/64"}]}],
-    "asScopedLinkStateDb":[{"lsa":[{"type":"ASE","advRouter":"10.0.0.2","age":9,"payload":"fd00:4::/32"}]}]})"));
-  ASSERT_EQ(found.size(), 1U);
-  const auto is = [](const char* text) { return testing::Field(&FurtherPrefix::prefix, prefix(text)); };
-  EXPECT_THAT(found.at("10.0.0.2"), ElementsAre(is("fd00:2::/64"), is("fd00:3::/64"), is("fd00:4::/32")));
-  EXPECT_TRUE(std::ranges::is_sorted(found.at("10.0.0.2"), {}, &FurtherPrefix::cost));
-  EXPECT_TRUE(ospf3_prefixes(answering("")).empty());
-}
-
-TEST(FrrIsis, ReadsIpv6PrefixesOfEitherTopology) {
-  const char* const lines =
-      "  IPv6 Reachability: fd00:1::/32 (Metric: 10)\n  MT IPv6 Reachability: fd00:2::/32 (Metric: 20) "
-      "ipv6-unicast\n  Hostname:";
-  EXPECT_THAT(
-      kFrrIsis.database(answering(kIsisDatabase, "  Hostname:", lines)).at(0).routers.at(0).further_prefixes,
-      ElementsAre(FurtherPrefix{prefix("fd00:1::/32"), 10}, FurtherPrefix{prefix("fd00:2::/32"), 20}));
+                    .prefixes = {{prefix("10.128.0.0/31"), 10}}}));
 }
 
 TEST(FrrOspf, HasNoAreaBeforeItIsConfigured) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "core/igp/igp_detours.hpp"
 #include "core/igp/link_addresses.hpp"
@@ -67,7 +66,7 @@ TEST_F(Twins, ALinkThatIsDearerThanTheLanBesideItIsADetour) {
   for (const std::uint32_t cost : {1, 2}) {
     area.routers[0].links[0] = area.routers[1].links[0] = {.to = "lan", .is_lan = true};
     area.routers[0].links[1].cost = area.routers[1].links[1].cost = cost;
-    const auto map = std::make_shared<IgpMap>(area, kPlannedMarkers);
+    const IgpMap map(area, kPlannedMarkers);
     EXPECT_EQ(IgpDetours(map, router_id(0))({}, router_id(2)), cost > 1);
     EXPECT_EQ(IgpDetours(map, router_id(2))({}, router_id(0)), cost > 1);
   }
@@ -82,35 +81,21 @@ TEST_F(Twins, APreferredLevelDecidesWhatTheyCross) {
               ElementsAre(crosses_other, crosses_other));
 }
 
-TEST(IgpDetours, IncludePrefixesWhoseOwnerIsNotOnTheWayToThem) {
-  Topology line;  // behind - self - owner - beyond
-  for (const char* name : {"behind", "self", "owner", "beyond"}) line.add_router({name});
-  for (RouterIndex router = 0; router < 3; ++router) line.add_link({router, router + 1});
-  const auto is_detour = [&](std::initializer_list<RouterIndex> advertisers) {
-    const IpPrefix prefix{ipv4_address(0xac11'0000), 24};
-    IgpArea area = area_of(line, {{Mode::kLegacy, Mode::kMultipath, Mode::kMultipath, Mode::kLegacy}},
-                           LinkSubnets::kAdvertised);
-    for (const RouterIndex router : advertisers) area.routers[router].prefixes.push_back({prefix, 1});
-    return IgpDetours(std::make_shared<IgpMap>(area, kPlannedMarkers), router_id(1))(prefix, router_id(2));
+TEST(LinksTowardsBoxes, AreAllButThoseToRoutersBehindTheBox) {
+  Topology network;
+  for (const char* name : {"other", "between", "self", "beyond", "far"}) network.add_router({name});
+  for (RouterIndex router = 0; router < 4; ++router) network.add_link({router, router + 1});
+  const auto neighbors = [&] {
+    const std::vector modes{Mode::kMultipath, Mode::kLegacy, Mode::kMultipath, Mode::kLegacy, Mode::kLegacy};
+    const IgpMap map(area_of(network, modes, LinkSubnets::kAdvertised), kPlannedMarkers);
+    std::vector<std::string> names;
+    for (const IgpMap::ArcIndex index : links_towards_boxes(map, router_id(2)))
+      names.push_back(map.routers()[map.arcs()[index].to].name);
+    return names;
   };
-  EXPECT_TRUE(is_detour({0}));
-  EXPECT_FALSE(is_detour({0, 2}));
-  EXPECT_FALSE(is_detour({3}));
-  EXPECT_FALSE(is_detour({}));
-}
-
-// A known issue: a router that has just started cannot tell it from one that only Plantain carries.
-TEST(IgpDetours, StillMissAPrefixThatWasWithdrawnBeforeTheRoutersStart) {
-  Topology line;
-  for (const char* name : {"behind", "self", "owner"}) line.add_router({name});
-  for (RouterIndex router = 0; router < 2; ++router) line.add_link({router, router + 1});
-  IgpArea area =
-      area_of(line, {{Mode::kLegacy, Mode::kMultipath, Mode::kMultipath}}, LinkSubnets::kAdvertised);
-  const IpPrefix prefix{ipv4_address(0xac11'0000), 24};
-  area.routers[0].prefixes.push_back({{prefix.address, 23}, 1});
-  const auto map = std::make_shared<IgpMap>(area, kPlannedMarkers);
-  EXPECT_TRUE(IgpDetours(map, router_id(1), {prefix})(prefix, router_id(2)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IgpDetours(map, router_id(1))(prefix, router_id(2))), "IgpDetours");
+  EXPECT_THAT(neighbors(), ElementsAre("between"));
+  network.add_link({4, 1});
+  EXPECT_THAT(neighbors(), ElementsAre("between", "beyond"));
 }
 
 TEST(ReachableRouters, AreListedByANeighbourOrByTheirLan) {

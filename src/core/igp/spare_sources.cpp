@@ -48,7 +48,7 @@ void SourceProbes::hear(const Introduction& heard) {
     entry.answered = heard.nonce;
     entry.in_a_row = step == 1 ? entry.in_a_row + 1 : 1;
     if (entry.passes) continue;
-    entry.ask_at = {};
+    if (heard.nonce == asked.nonce) entry.ask_at = {};
     entry.passes = entry.in_a_row >= kAnswersNeeded;
     has_news_ |= entry.passes;
   }

@@ -27,6 +27,15 @@ std::string igp_table(const Json& igp) {
          fmt::format("{}", fmt::join(tunnel.at("stock_routers").get<std::vector<std::string>>(), " "))});
   }
   if (!igp.at("tunnels").empty()) text += table.to_string();
+  std::vector<std::string> with_one_source;
+  for (const Json& tunnel : igp.at("tunnels")) {
+    if (tunnel.at("status") == "up" && !tunnel.at("stock_routers").empty() &&
+        tunnel.value("spare_sources", 0) == 0)
+      with_one_source.push_back(text_of(tunnel.at("port")));
+  }
+  if (!with_one_source.empty())
+    text += fmt::format("ports that send from one address, since no others pass: {}\n",
+                        fmt::join(with_one_source, " "));
   for (const Json& line : igp.at("unusable")) text += fmt::format("cannot use: {}\n", text_of(line));
   return text;
 }

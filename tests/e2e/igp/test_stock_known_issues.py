@@ -8,8 +8,9 @@ import pytest
 from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_sentinel import sentinel_of
+from test_spare_sources import BUNDLE, FILTER, spare_sources
 from test_stock_routers import FIRST, SECOND, stock, traffic
-from test_stock_upgrades import make_network, patient, start, upgrade, way_of_customers
+from test_stock_upgrades import make_network, shares_of, start, way_of_customers
 
 pytestmark = pytest.mark.root
 __all__ = ["make_network", "start"]
@@ -43,19 +44,11 @@ def test_a_large_flow_that_fills_one_of_four_equal_links_spares_most_other_flows
     expect_owed(len(hurt) > 0.6 * 64, False, True)
 
 
-@known_issue("the packet enters the device by the covering prefix, and the router takes the longest")
-def test_a_withdrawn_prefix_is_left_to_a_covering_one_that_is_another_boxs(start):
-    def owners_packets():
-        return network.show(SECOND, "counters")["data"]["delivered"]
-
-    network = start([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
-    prefix = f"{stock.customer_address(stock.CARRIED, SECOND, 0)}/28"
-    network.run_in(3, "ip route add 172.16.0.0/12 dev cust1")
-    network.frrs[3].configure("router ospf", "redistribute kernel")
-    upgrade(network, 3, lambda text: patient(text).replace('["172', '["172.16.0.0/12", "172'))
-    network.run_in(SECOND, "ip link set cust1 down")
-    wait_for(lambda: prefix not in (routes := network.run_in(FIRST, "ip route show table all dev pl0")) and
-             "172.16.0.0/12 table 1120100001" in routes, "the prefix to give way to the covering one")
-    before = owners_packets()
-    traffic.play([traffic.Stream(network, stock.CARRIED, FIRST, SECOND)], 100, 0.5)
-    expect_owed(owners_packets() > before, False, True)
+@known_issue("the tunnel has one pair of addresses, and no box can see what the routers hash")
+def test_a_tunnel_shares_equal_links_that_are_chosen_by_addresses_behind_a_filter(start):
+    network = start(BUNDLE)
+    network.run_in(2, "sysctl -w net.ipv4.fib_multipath_hash_policy=0")
+    network.run_in(2, "nft -f -", FILTER)
+    wait_for(lambda: spare_sources(network) == [0], "the refusal to be noticed")
+    shares = shares_of(network, 2)
+    expect_owed(max(shares[f"e{link}"] for link in range(4)) > 0.9, False, True)
