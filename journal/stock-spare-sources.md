@@ -31,4 +31,3 @@ The same trial delivers 40,000 of 40,000 packets, with 11 to 16 Mbit/s on each l
 ## Left
 
 Where the spare addresses are refused and the hash reads no ports, a tunnel still fills one link. Leaving such traffic to the IGP would also take Plantain from every network that filters and does hash ports, which we take to be far more common.
-The far end can tell the two apart by the members' delays only once one of them has a queue; rule L14's scouts do that for ports, and could decide it here.

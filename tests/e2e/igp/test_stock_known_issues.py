@@ -44,7 +44,7 @@ def test_a_large_flow_that_fills_one_of_four_equal_links_spares_most_other_flows
     expect_owed(len(hurt) > 0.6 * 64, False, True)
 
 
-@known_issue("the tunnel has one pair of addresses, and no box can see what the routers hash")
+@known_issue("the tunnel has one pair of addresses")
 def test_a_tunnel_shares_equal_links_that_are_chosen_by_addresses_behind_a_filter(start):
     network = start(BUNDLE)
     network.run_in(2, "sysctl -w net.ipv4.fib_multipath_hash_policy=0")
