@@ -121,6 +121,7 @@ class Router final : private ControlShell {
   std::optional<CarrierWatch> carrier_watch_;
   Succession succession_;  // After the sockets, which the last life holds for as long as it forwards.
   CustomerSide customers_;
+  const std::shared_ptr<StrandSources> strand_sources_;  // Null without [igp].
   DataPlane data_;
   Prober prober_{data_};
   StateFolder& state_;
