@@ -1,5 +1,4 @@
 // Rules S9 to S11, on one link that carries a packet each way every millisecond.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -203,7 +202,7 @@ TEST_P(Encryption, AHelloFromBeforeTheDemandDrawsNoPlainText) {
 }
 
 // It is young enough to open a session, which the other end takes for a plain one.
-TEST_P(Encryption, StillSendsAPlainSummaryForARecentHelloFromBeforeTheDemand) {
+TEST_P(Encryption, ARecentHelloFromBeforeTheDemandDrawsNoReadableSummary) {
   std::size_t summaries = 0;
   for (const Duration hold : {20ms, 600ms, 2500ms}) {
     SCOPED_TRACE(hold / 1ms);
@@ -230,7 +229,31 @@ TEST_P(Encryption, StillSendsAPlainSummaryForARecentHelloFromBeforeTheDemand) {
     net.run(1s);
     EXPECT_TRUE(is_up_and_encrypted());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(summaries, 0U), "summaries");
+  EXPECT_EQ(summaries, 0U);
+}
+
+// The deceived end opens the other's encrypted summary before a note tells it to seal with that key.
+TEST_P(Encryption, NorAnyAdvertisementThoughLaterNotesAreDropped) {
+  for (std::size_t notes_let_through = 0; notes_let_through < 4; ++notes_let_through) {
+    std::vector<Flight> held;
+    lose = [&](const Flight& flight) {
+      if (flight.to == far) held.push_back(flight);
+      return flight.to == far;
+    };
+    start(false);
+    std::size_t notes = 0;
+    lose = [&](const Flight& flight) {
+      if (is_readable(flight) && header_of(flight).kind == DatagramKind::kControl) {
+        EXPECT_FALSE(decode_control_message(body_of(flight.bytes)).value().has_items());
+      }
+      return flight.to == far &&
+             (is_note(flight) ? ++notes > notes_let_through : !is_encrypted(header_of(flight)));
+    };
+    set(true);
+    net[far].inbox.insert(net[far].inbox.end(), held.begin(), held.end());
+    net.run(1s);
+    EXPECT_GT(notes, 0U);
+  }
 }
 
 TEST_P(Encryption, SharedKeysRollUnderIt) {
@@ -335,24 +358,6 @@ TEST_P(Encryption, ItsKeysDoNotOutliveTheSharedKey) {
   net.run(2s);
   EXPECT_EQ(port(near).status, LinkStatus::kDown);
   EXPECT_TRUE(went_down_for(near, LinkCause::kNoKeys));
-}
-
-TEST_P(Encryption, AReleaseThatCannotEncryptGetsNoAnswer) {
-  net[near].settings.ports[0].encrypt = true;
-  net.start(near);
-  std::size_t answers = 0;
-  lose = [&](const Flight& flight) {
-    answers += decode_hello(flight.bytes).value().stage != HelloStage::kOffer;
-    return true;
-  };
-  for (const std::uint64_t capabilities : {kCapabilities & ~kCanEncrypt, kCapabilities}) {
-    const Hello offer{
-        HelloStage::kOffer, {net[far].settings.id, PortNumber{1}, 5, capabilities}, PortNumber{1}, 0, 1500};
-    net[near].plane->receive(encode_hello(offer, net[far].settings.keys[0]), FakeNetwork::address_of(far),
-                             net.now());
-    EXPECT_EQ(answers, capabilities == kCapabilities ? 1U : 0U);
-    EXPECT_EQ(port(near).cause, LinkCause::kCannotEncrypt);
-  }
 }
 
 TEST_P(Encryption, APlainLinkSendsNoNote) {

@@ -199,8 +199,9 @@ ControlPlane::ControlPlane(RouterSettings settings, PathSettings paths, Sequence
 
 ControlPlane::~ControlPlane() = default;
 
-void ControlPlane::receive(ByteView datagram, const Endpoint& sender, Instant now) {
-  parts_->link_state.receive(datagram, sender, now);
+void ControlPlane::receive(ByteView datagram, const Endpoint& sender, Instant now,
+                           const std::optional<IpAddress>& reached) {
+  parts_->link_state.receive(datagram, sender, now, reached);
 }
 
 void ControlPlane::receive_pulse(ByteView datagram, const Endpoint& sender, Instant arrived, Instant now) {
@@ -276,7 +277,7 @@ void ControlPlane::advance(Instant now) {
   parts.prefixes.advance(
       parts.routes.table(),
       parts.start.look(parts.link_state.ports(), *parts.routes.table(), settings().timers, now), now);
-  parts.limits.advance(parts.views.latest()->features);
+  parts.limits.advance();
   parts.end_start(now);
   if (moves.opens_ways) parts.load.note_new_ways(now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });

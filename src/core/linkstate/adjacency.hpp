@@ -37,7 +37,7 @@ struct PortContext {
   bool ports_changed = true;
   bool has_joined = false;
   bool measures_delays = false;
-  bool can_route_without_prefixes = false;  // Every router can, and some has many (rule S8).
+  bool can_route_without_prefixes = false;  // Some router has many (rule S8).
 
   std::uint64_t last_epoch = 0;
   Duration hesitation{};                // Before a silent link is costed out (rule L4).
@@ -50,7 +50,9 @@ class Adjacency {
  public:
   Adjacency(PortContext& context, const PortSettings& settings, Instant now);
 
-  std::optional<Rejection> receive_hello(const Hello& hello, const Endpoint& sender, Instant now);
+  // `reached` is the address of this router's at which it arrived, if that is known.
+  std::optional<Rejection> receive_hello(const Hello& hello, const Endpoint& sender, Instant now,
+                                         const std::optional<IpAddress>& reached = {});
   std::optional<Rejection> receive_sealed(const DatagramHeader& header, ByteView datagram,
                                           const Endpoint& sender, Instant now);
   // `source` sent it, and is null for the router's own.
@@ -102,6 +104,8 @@ class Adjacency {
   bool knew_an_earlier_life() const {
     return session_ && session_->neighbor.same_wiring && !session_->same_wiring;
   }
+  // And that may have been so lately that what it delivered can still come back (rule P3).
+  bool knew_a_recent_life() const { return knew_an_earlier_life() && !session_->was_long_down; }
   LinkTerms terms() const;
   std::optional<AdvertLink> advertised() const;
   PortReport report() const;
@@ -134,6 +138,7 @@ class Adjacency {
     Duration lateness_allowed_for{};  // By the verdict of silence.
     std::uint8_t lateness = 0;        // The step of this router's workers.
     bool same_wiring = false;
+    bool was_long_down = false;  // As the neighbour says.
     bool lacks_common_keys = false;
     bool synced = false;
     bool status_due = false;

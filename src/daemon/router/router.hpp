@@ -12,6 +12,7 @@
 #include "core/control/stop_watch.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/host/customer_side.hpp"
+#include "daemon/host/succession.hpp"
 #include "daemon/ports/carrier_watch.hpp"
 #include "daemon/ports/link_sockets.hpp"
 #include "daemon/ports/port_interfaces.hpp"
@@ -118,7 +119,9 @@ class Router final : private ControlShell {
   LinkSockets sockets_;
   ControlUnderlay& underlay_ = sockets_.underlay();
   std::optional<CarrierWatch> carrier_watch_;
+  Succession succession_;  // After the sockets, which the last life holds for as long as it forwards.
   CustomerSide customers_;
+  const std::shared_ptr<StrandSources> strand_sources_;  // Null without [igp].
   DataPlane data_;
   Prober prober_{data_};
   StateFolder& state_;

@@ -29,7 +29,6 @@ Directory::Directory(const TopologySnapshot& snapshot) : descriptions_(snapshot.
       whole.drained = part.drained;
       whole.name = part.name;
       whole.withholding = part.withholding;
-      entry.names_all_ports = (features_of(advert) & kNamesAllPorts) != 0;
       entry.shares_bundles = (features_of(advert) & kSharesBundles) != 0;
     }
     if (advert.key().holds_links())

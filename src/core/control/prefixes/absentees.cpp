@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/linkstate/goodbye.hpp"
-#include "core/wire/features.hpp"
 
 namespace plantain {
 namespace {
@@ -15,8 +14,8 @@ constexpr Duration kWorthOfHalfALink = kGrace;
 constexpr Duration kLookInterval = kGrace / 5;
 // Time to sync a full table over the slowest link.
 constexpr Duration kLongestExpectation = 120s;
-// 0.9.0 says for good that it is restarting, if none of its links can come up.
-constexpr Duration kLongestOnAnOlderRoutersWord = 10s;
+// For a router whose own advertisement has yet to come.
+constexpr Duration kLongestUnheard = 10s;
 // A router that stops cannot say whether it will start again.
 constexpr Duration kTimeToRestart = 1s;
 // Until then a router that is back may not know who is on its other links.
@@ -31,13 +30,19 @@ void Absentees::read(const Advert& part, Instant now) {
     part.origin_is_returning() ? void(returning_.insert(part.key().origin))
                                : void(returning_.erase(part.key().origin));
   if (part.key().origin == self_) own_links_changed_ = now;
+  if (const Advert* first = database_.find({part.key().origin, 0})) note_presence(*first);
+  if (shut_out_.contains(part.key().origin)) next_look_ = now;
+}
+
+void Absentees::note_presence(const Advert& first_part) {
+  const RouterId router = first_part.key().origin;
+  const Presence presence = presence_of(first_part, database_);
   // A goodbye comes before its neighbours' word.
-  const Advert* first = database_.find({part.key().origin, 0});
-  if (first != nullptr && is_goodbye(*first, database_)) {
-    stopping_.insert(part.key().origin);
-  } else {
-    stopping_.erase(part.key().origin);
-  }
+  presence == Presence::kStopped ? void(stopping_.insert(router)) : void(stopping_.erase(router));
+  const bool was_starting = starting_.erase(router) > 0;
+  if (std::ranges::count(restarting_in(first_part), router) > 0) starting_.insert(router);
+  if (presence != Presence::kShutOut) shut_out_.erase(router);
+  if (presence == Presence::kShutOut && was_starting) shut_out_.insert(router);
 }
 
 void Absentees::follow(const std::shared_ptr<const RouteTable>& routes, Instant now) {
@@ -60,7 +65,13 @@ void Absentees::follow(const std::shared_ptr<const RouteTable>& routes, Instant 
   for (auto entry = expected_.begin(); entry != expected_.end();) {
     auto& [router, word] = *entry;
     if (word.former_routes && can_reach(word.gate) && !can_reach(router)) hand_on(router, word, now);
-    if (looks && !can_reach(word.gate) && still_stands(word)) word.until = std::max(word.until, now + kGrace);
+    if (looks && !can_reach(word.gate)) {
+      if (still_stands(word)) {
+        word.until = std::max(word.until, now + kGrace);
+      } else if (shut_out_.contains(word.gate)) {
+        word.until = now;  // It has waited for better news itself.
+      }
+    }
     const bool is_over = can_reach(router) || now >= word.until;
     if (is_over) changed_.push_back(router);
     is_expected_[raw(router)] = !is_over;
@@ -168,9 +179,8 @@ Duration Absentees::worth_of(const Word& word) const {
   };
   const Advert* own = database_.find({word.gate, 0});
   if (std::ranges::any_of(link_parts_of(word.voucher), says_it_comes)) return kLongestExpectation - kGrace;
-  if (own != nullptr && !says_it_comes(own)) return kWorthOfHalfALink;
-  const bool is_reliable = own != nullptr && (features_of(*own) & kEndsItsWaits) != 0;
-  return (is_reliable ? kLongestExpectation : kLongestOnAnOlderRoutersWord) - kGrace;
+  if (own == nullptr) return kLongestUnheard - kGrace;
+  return says_it_comes(own) ? kLongestExpectation - kGrace : kWorthOfHalfALink;
 }
 
 }  // namespace plantain
