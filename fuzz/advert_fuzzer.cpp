@@ -25,7 +25,7 @@ std::vector<Bytes> seeds() {
   GroupStates{.last_resort = true, .withdrawn = 1 << 20}.put_in(content);
   append_bytes(all.emplace_back(), Advert({RouterId{2}, kAggregatesPart}, Sequence{1}, content).bytes());
   AdvertContent load = encode_load_report({{PortNumber{1}, 90, 64, 1e6, true, 80, 20}});
-  add_overrun_report(load, {{{PortNumber{1}, true, 1e6, 2e5, 1e5}}, {{{RouterId{2}, PortNumber{3}}}}});
+  add_overrun_report(load, {{{PortNumber{1}, true, 1e6, 2e5, 1e5}}, {{PortNumber{3}, 1e6, 2e5}}});
   add_move_notice(load, {1, {{{RouterId{2}, PortNumber{1}}, 50}}});
   add_delay_report(load, {true, {{PortNumber{1}, 250}}});
   const Advert loads({RouterId{1}, kLoadPart}, {}, load);

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "core/balance/overrun_watch.hpp"
-#include "core/balance/shrink_watch.hpp"
+#include "core/balance/loss_teller.hpp"
+#include "support/lone_link.hpp"
 
 namespace plantain {
 namespace {
@@ -17,10 +17,8 @@ struct StarvedNeighbor : testing::Test {
       sent += bytes_in_a_reading * (1 - share_shed);
       LinkReading reading{.offered_bytes = sent, .delivered_bytes = sent, .has_busy_host = true};
       load.add_to(reading, static_cast<std::uint64_t>(shed), is_router_late);
-      log.note(reading, now);
-      overrun.note(log, std::nullopt, now);
-      const auto ways = [](const Carriage&, Remedy) { return WayRound::kOpen; };
-      shrink.note(log, ways, now);
+      shrink.note(reading, now);
+      teller.note(shrink.meter, false, 0, now);
     }
   }
 
@@ -29,15 +27,14 @@ struct StarvedNeighbor : testing::Test {
   double sent = 0;
   double shed = 0;
   ShedLoad load;
-  DeliveryLog log;
-  OverrunWatch overrun;
-  ShrinkWatch shrink;
+  LossTeller teller;
+  LoneLink shrink;
 };
 
 TEST_F(StarvedNeighbor, IsLeftWithinASecond) {
   run(1s, 0.3, false);
   EXPECT_EQ(shrink.remedy(), Remedy::kDearer);
-  EXPECT_TRUE(overrun.statement().has_value());
+  EXPECT_TRUE(teller.told().has_value());
   flood = 0;
   for (int second = 0; second < 20; ++second) {
     run(1s, 0, false);
@@ -76,7 +73,7 @@ TEST_F(StarvedNeighbor, OfAStarvedRouterMovesNoRouteAndFloodsNothing) {
   run(3s, 0, false);
   run(10s, 0.9, true);
   EXPECT_EQ(shrink.remedy(), Remedy::kNone);
-  EXPECT_FALSE(overrun.statement().has_value());
+  EXPECT_FALSE(teller.told().has_value());
 }
 
 TEST_F(StarvedNeighbor, IsLeftThoughItCostsOnlyATenth) {

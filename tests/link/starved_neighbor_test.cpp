@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "core/balance/shed_load.hpp"
-#include "core/balance/shrink_watch.hpp"
 #include "link/two_ends.hpp"
+#include "support/lone_link.hpp"
 
 namespace plantain {
 namespace {
@@ -30,9 +30,7 @@ struct LinkToAStarvedRouter {
       load.add_to(reading, shed(), is_sender_late);
       if (std::exchange(probes_passed, reading.probes_passed) < reading.probes_passed)
         shrink.note_probe_passed();
-      log.note(reading, pair.now);
-      shrink.note(
-          log, [](const Carriage&, Remedy) { return WayRound::kOpen; }, pair.now);
+      shrink.note(reading, pair.now);
       sender.terms.probe = is_left() ? shrink.probe() : ProbeOrder{};
       sender.install();
     }
@@ -44,8 +42,7 @@ struct LinkToAStarvedRouter {
   double mbps;
   bool is_sender_late = false;
   ShedLoad load;
-  DeliveryLog log;
-  ShrinkWatch shrink;
+  LoneLink shrink;
   std::uint64_t probes_passed = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "common/base/invariant.hpp"
 
@@ -118,11 +119,24 @@ double DeliveryLog::usual_received_rate(std::size_t readings) const {
   return median_of(&LinkReading::received_bytes, samples_.size() - 1, kLeastTraffic, readings);
 }
 
-double DeliveryLog::earlier_load(Duration within) const {
-  double least = rate_of(&LinkReading::offered_bytes, kGlance);
-  for (std::size_t ago = 1; ago + kGlance < samples_.size() && sample(ago).at + within > sample(0).at; ++ago)
-    least = std::min(least, rate_of(&LinkReading::offered_bytes, kGlance, ago));
-  return least;
+double DeliveryLog::admitted_by(Instant time) const {
+  const auto admitted = [](const Sample& by) {
+    return by.reading.delivered_bytes + by.reading.undelivered_bytes;
+  };
+  const auto first = samples_.end() - static_cast<std::ptrdiff_t>(unbroken_);
+  const auto after = std::ranges::lower_bound(first, samples_.end(), time, {}, &Sample::at);
+  if (after == first) return admitted(*after);
+  const Sample& before = *std::prev(after);
+  return std::lerp(admitted(before), admitted(*after),
+                   (time - before.at) / 1.0s / ((after->at - before.at) / 1.0s));
+}
+
+Carriage DeliveryLog::outcome(std::size_t span) const {
+  const Instant end = sample(0).at - latest().round_trip;
+  const Duration length = sample(0).at - sample(span).at;
+  const double due = (admitted_by(end) - admitted_by(end - length)) / (length / 1.0s);
+  const double delivered = rate_of(&LinkReading::delivered_bytes, span);
+  return {delivered, std::max(rate_of(&LinkReading::refused_bytes, span) + due - delivered, 0.0)};
 }
 
 }  // namespace plantain

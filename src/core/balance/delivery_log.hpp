@@ -37,6 +37,9 @@ class DeliveryLog {
   bool covers(std::size_t span) const { return unbroken_ > span; }
   const LinkReading& latest() const { return samples_.back().reading; }
   Carriage carriage(std::size_t span) const;
+  // Loss is also what it admitted a round trip ago and has not delivered, wherever that is.
+  Carriage outcome(std::size_t span) const;
+  bool has_repaired(std::size_t span) const { return rate_of(&LinkReading::repairs, span) > 0; }
   bool has_refused(std::size_t span) const { return rate_of(&LinkReading::refused_bytes, span) > 0; }
   double offered_rate(std::size_t span) const { return rate_of(&LinkReading::offered_bytes, span); }
   double received_rate(std::size_t span) const { return rate_of(&LinkReading::received_bytes, span); }
@@ -59,8 +62,6 @@ class DeliveryLog {
   double usual_rate(std::size_t readings, std::size_t span = kLength) const;
   // The same for the other direction.
   double usual_received_rate(std::size_t readings) const;
-  // The least that it was offered in any glance that ended so recently.
-  double earlier_load(Duration within) const;
 
  private:
   struct Sample {
@@ -70,6 +71,7 @@ class DeliveryLog {
 
   const Sample& sample(std::size_t ago) const { return samples_[samples_.size() - 1 - ago]; }
   double rate_of(double LinkReading::*bytes, std::size_t span, std::size_t ago = 0) const;
+  double admitted_by(Instant time) const;
   bool mostly_delivers_with(std::size_t span, bool (*condition)(const LinkReading&)) const;
   double median_of(double LinkReading::*bytes, std::size_t span, double above, std::size_t least_count) const;
 

@@ -1,7 +1,6 @@
 #include "core/balance/displaced_routes.hpp"
 
 #include <algorithm>
-#include <queue>
 
 #include "core/paths/ball.hpp"
 #include "core/routing/route_tree.hpp"
@@ -52,63 +51,6 @@ Excess least_excess(const Graph& without, EdgeIndex left, Cost left_cost, EdgeIn
   return least;
 }
 
-// Whether a router before `left` has a way to one after it that is as short without `other` as with it. The
-// two may never have had `left` between them: to be sure of that would take a tree for each router.
-bool has_bypass_from_further_back(const Graph& without, EdgeIndex left, Cost left_cost, EdgeIndex other) {
-  const GraphShape& shape = *without.shape;
-  const auto ball = [&](NodeIndex centre, Ball::Direction direction) {
-    Ball filled;
-    filled.fill(without, centre, direction, kSuspectPenalty);
-    return filled;
-  };
-  const auto took_left = [&](const Ball& by_near_end, const Ball& by_far_end, NodeIndex router) {
-    return by_near_end.distance(router) != kUnusable &&
-           by_near_end.distance(router) + left_cost <= by_far_end.distance(router);
-  };
-  const Edge& ends = shape.edges()[left];
-  const Ball to_near = ball(ends.from, Ball::Direction::kToCentre);
-  const Ball to_far = ball(ends.to, Ball::Direction::kToCentre);
-  const Ball to_other = ball(shape.edges()[other].from, Ball::Direction::kToCentre);
-  const Ball from_near = ball(ends.from, Ball::Direction::kFromCentre);
-  const Ball from_far = ball(ends.to, Ball::Direction::kFromCentre);
-  const Ball from_other = ball(shape.edges()[other].to, Ball::Direction::kFromCentre);
-
-  // By how much a way is longer than its source's way to `other`.
-  using Way = std::pair<std::int64_t, NodeIndex>;
-  std::priority_queue<Way, std::vector<Way>, std::greater<>> ways;
-  for (const NodeIndex source : to_other.members()) {
-    if (took_left(to_near, to_far, source))
-      ways.emplace(-static_cast<std::int64_t>(to_other.distance(source)), source);
-  }
-  std::vector<bool> is_reached(shape.node_count());
-  while (!ways.empty()) {
-    const auto [excess, node] = ways.top();
-    ways.pop();
-    if (is_reached[node]) continue;
-    is_reached[node] = true;
-    if (took_left(from_far, from_near, node) && from_other.distance(node) != kUnusable &&
-        excess <= static_cast<std::int64_t>(without.costs[other] + from_other.distance(node)))
-      return true;
-    for (EdgeIndex edge = shape.first_edge(node); edge < shape.end_edge(node); ++edge) {
-      if (edge != other && without.costs[edge] < kSuspectPenalty)
-        ways.emplace(excess + static_cast<std::int64_t>(without.costs[edge]), shape.edges()[edge].to);
-    }
-  }
-  return false;
-}
-
-}  // namespace
-
-// A default route over `other` is no longer than the way through either end of `left`.
-bool may_inherit_routes(const Graph& without, EdgeIndex left, Cost left_cost, EdgeIndex other) {
-  const Excess sources = least_excess(without, left, left_cost, other, Ball::Direction::kToCentre);
-  const Excess destinations = least_excess(without, left, left_cost, other, Ball::Direction::kFromCentre);
-  return std::max(sources.over_near_end + destinations.over_far_end,
-                  sources.over_far_end + destinations.over_near_end) +
-             static_cast<std::int64_t>(without.costs[other]) <=
-         0;
-}
-
 std::vector<EdgeIndex> ways_to_owners(const Graph& without, EdgeIndex left, Cost left_cost,
                                       const OwnerSets& sets, Cost limit) {
   if (sets.empty()) return {};
@@ -118,7 +60,7 @@ std::vector<EdgeIndex> ways_to_owners(const Graph& without, EdgeIndex left, Cost
   absl::btree_set<NodeIndex> new_owners;
   for (const std::vector<RouterId>& owners : sets) {
     const auto nearest_in = [&](const RouteTree& tree) {
-      std::pair<Cost, NodeIndex> nearest{limit, 0};
+      std::pair<Cost, NodeIndex> nearest{kSuspectPenalty, 0};
       for (const RouterId owner : owners) {
         if (const auto node = shape.node_of(owner))
           nearest = std::min(nearest, {tree[*node].distance, *node});
@@ -135,25 +77,39 @@ std::vector<EdgeIndex> ways_to_owners(const Graph& without, EdgeIndex left, Cost
   return {edges.begin(), edges.end()};
 }
 
-bool may_avoid(const Graph& without, EdgeIndex left, Cost left_cost, const OwnerSets& sets, EdgeIndex other) {
-  const GraphShape& shape = *without.shape;
-  const Edge& ends = shape.edges()[left];
-  const RouteTree from_near_end(without, ends.from);
-  const RouteTree from_far_end(without, ends.to);
-  for (std::size_t node = 0; node < shape.node_count(); ++node) {
-    const Cost distance = from_near_end[node].distance;
-    if (distance >= kSuspectPenalty || distance < left_cost ||
-        from_far_end[node].distance > distance - left_cost)
-      continue;
-    if (std::ranges::count(from_near_end.route_to(shape, node), other) == 0) return true;
+// A default route over `other` is no longer than the way through either end of `left`.
+bool may_inherit_routes(const Graph& without, EdgeIndex left, Cost left_cost, EdgeIndex other) {
+  const Excess sources = least_excess(without, left, left_cost, other, Ball::Direction::kToCentre);
+  const Excess destinations = least_excess(without, left, left_cost, other, Ball::Direction::kFromCentre);
+  return std::max(sources.over_near_end + destinations.over_far_end,
+                  sources.over_far_end + destinations.over_near_end) +
+             static_cast<std::int64_t>(without.costs[other]) <=
+         0;
+}
+
+}  // namespace
+
+bool may_inherit(const Graph& graph, EdgeIndex left, Cost left_cost, const OwnerSets& sets, EdgeIndex other) {
+  Graph without = graph;
+  without.costs.set(left, kUnusable);
+  return may_inherit_routes(without, left, left_cost, other) ||
+         std::ranges::binary_search(ways_to_owners(without, left, left_cost, sets, kSuspectPenalty), other);
+}
+
+WayRound way_round(const Graph& graph, EdgeIndex edge, const OwnerSets& sets, Cost limit) {
+  const GraphShape& shape = *graph.shape;
+  Graph without = graph;
+  without.costs.set(edge, kUnusable);
+  if (!ways_to_owners(without, edge, graph.costs[edge], sets, limit).empty()) return WayRound::kUnsteered;
+  const Edge& ends = shape.edges()[edge];
+  const RouteTree tree(without, ends.from);
+  if (tree[ends.to].distance >= limit) return WayRound::kNone;
+  NodeIndex fork = ends.from;
+  for (const EdgeIndex hop : tree.route_to(shape, ends.to)) {
+    const NodeIndex router = shape.edges()[hop].from;
+    if (std::ranges::count(RouteTree(graph, router).route_to(shape, ends.to), edge) > 0) fork = router;
   }
-  const RouteTree from_beyond(without, shape.edges()[other].to);
-  const Cost back = from_beyond[ends.from].distance;
-  if (back < kSuspectPenalty && back + left_cost <= from_beyond[ends.to].distance) return true;
-  const std::vector<EdgeIndex> to_owners = ways_to_owners(without, left, left_cost, sets, kLossyPenalty);
-  return (!to_owners.empty() && !std::ranges::binary_search(to_owners, other)) ||
-         (without.costs[other] < kSuspectPenalty &&
-          has_bypass_from_further_back(without, left, left_cost, other));
+  return graph.modes[fork] == Mode::kLegacy ? WayRound::kUnsteered : WayRound::kSteered;
 }
 
 bool share_a_route(const Graph& graph, EdgeIndex one, EdgeIndex other) {
@@ -166,17 +122,18 @@ bool share_a_route(const Graph& graph, EdgeIndex one, EdgeIndex other) {
   return leads_to(one, other) || leads_to(other, one);
 }
 
-bool would_draw_steered_traffic(const Graph& graph, Address link, Cost cost,
-                                std::span<const Address> way_round) {
+bool would_draw_steered_traffic(const Graph& graph, EdgeIndex left, Cost left_cost) {
   const GraphShape& shape = *graph.shape;
-  const EdgeIndex edge = shape.edge_at(link);
-  if (edge == kNoEdge || graph.modes[shape.edges()[edge].from] != Mode::kLegacy) return false;
+  const Edge& ends = shape.edges()[left];
+  if (graph.modes[ends.from] != Mode::kLegacy) return false;
+  const RouteTree tree(graph, ends.from);
+  if (tree[ends.to].distance == kUnusable) return false;
   Graph with = graph;
-  with.costs.set(edge, cost);
-  return std::ranges::any_of(way_round, [&](Address hop) {
-    const std::optional<NodeIndex> router = shape.node_of(hop.router);
-    return router && graph.modes[*router] == Mode::kMultipath &&
-           std::ranges::count(RouteTree(with, *router).route_to(shape, shape.edges()[edge].to), edge) > 0;
+  with.costs.set(left, left_cost);
+  return std::ranges::any_of(tree.route_to(shape, ends.to), [&](EdgeIndex hop) {
+    const NodeIndex router = shape.edges()[hop].from;
+    return graph.modes[router] == Mode::kMultipath &&
+           std::ranges::count(RouteTree(with, router).route_to(shape, ends.to), left) > 0;
   });
 }
 

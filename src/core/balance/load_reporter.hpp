@@ -20,8 +20,10 @@ class LoadReporter {
 
   // Call it at least every LinkPricer::kInterval. Returns whether the report has changed.
   bool advance(const RouterSettings& router, const Graph& graph, Readings read, Instant now);
-  // Any router's report, this one's too.
-  void hear(RouterId origin, const LoadReport& report) { ways_.hear(origin, report); }
+  // Any router's report, this one's too. Returns the ports whose price has risen.
+  std::vector<PortNumber> hear(RouterId origin, const LoadReport& report) {
+    return ways_.hear(origin, report);
+  }
   void note_new_ways(Instant now);
   // A price has risen: that of this port, or with none, another router's.
   void note_rise(PortNumber own_port);

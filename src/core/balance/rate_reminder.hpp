@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/balance/shrink_watch.hpp"
+#include "core/wire/overrun_report.hpp"
 
 namespace plantain {
 

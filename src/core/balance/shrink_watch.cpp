@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "common/base/invariant.hpp"
-#include "core/balance/overrun_watch.hpp"
 #include "core/link/rate/rate_controller.hpp"
 #include "core/link/rate/rate_probe.hpp"
 
@@ -14,7 +13,6 @@ namespace {
 
 constexpr std::size_t kSpan = 6;  // Readings: longer than a stall.
 constexpr std::size_t kReadingsToShow = 4;
-constexpr std::size_t kReadingsToPrice = 24;
 constexpr std::size_t kReadingsToBeSteady = 30;
 // An underlay's own headers take less than the rest.
 constexpr double kSlightlyShrunkShare = 0.9;
@@ -32,6 +30,7 @@ constexpr Duration kProbeLength = 320ms;
 
 // For new routes to take effect, or for a stall to end.
 constexpr Duration kSettling = 900ms;
+constexpr Duration kFirstHold = 2s;
 constexpr Duration kRelapseWithin = 10s;
 constexpr Duration kLongestHold = 60s;
 
@@ -39,18 +38,13 @@ bool sheds(const LinkReading& reading) { return reading.sheds; }
 bool waits_for_pace(const LinkReading& reading) { return reading.waits_for_pace; }
 bool waits_for_class_pace(const LinkReading& reading) { return reading.waits_for_class_pace; }
 
-bool outlasts_prices(const DeliveryLog& log) {
-  return log.is_overrun(kReadingsToPrice, waits_for_pace) ||
-         log.is_overrun(kReadingsToPrice, waits_for_class_pace);
-}
-
 }  // namespace
 
 ProbeOrder probe_for(double rate, double load, double most, double known_rate) {
   return {std::max(std::min(rate, kProbedShare * most - load), 0.0), known_rate, kProbeLength};
 }
 
-void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
+void ShrinkWatch::note(const DeliveryLog& log, Instant now) {
   if (log.latest().stated_rate != stated_rate_) *this = {};
   stated_rate_ = log.latest().stated_rate;
   const std::uint64_t failed = log.latest().probes_failed;
@@ -60,15 +54,16 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
     borne_out_ = now;
   }
   // Only where probes say nothing must traffic try the link.
-  if (remedy_ != Remedy::kNone && now >= borne_out_ + kMemory) come_back(now);
+  if (is_left_ && now >= borne_out_ + kMemory) acquit(now);
+  falls_short_ = false;
   if (!log.covers(kSpan)) return;
-  if (remedy_ != Remedy::kNone) {
+  if (is_left_) {
     // The flood may have been more than the link itself carries, and then no probe for it would ever pass.
     // But a neighbour that is still starved would pass one for no more than it took, so that comes last.
     if (now >= left_ + kRelapseWithin)
       shed_traffic_ = std::min(shed_traffic_, before_leaving_.delivered / kCollapsedShare);
     if (now >= left_ + kLongestHold) shed_traffic_ = std::min(shed_traffic_, before_leaving_.delivered);
-    review(log, ways, now);
+    await_mend(log, now);
   } else if (log.carriage(1).offered() > 0) {
     // What it carried only briefly may have come out of a policer's bucket, so only a collapse from that
     // counts.
@@ -79,9 +74,9 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
     shed_traffic_ = log.is_overrun(kSpan, sheds) ? log.carriage(kSpan).offered() : 0;
     // However small a part of the traffic the class is. Its pace hides the loss that would cost the link out.
     fails_a_class_ = log.is_overrun(kSpan, waits_for_class_pace) && log.has_refused(kSpan);
-    if (fails_a_class_ || has_shrunk(log) || has_shrunk_slightly(log)) consider_leaving(log, ways, now);
+    falls_short_ = fails_a_class_ || has_shrunk(log) || has_shrunk_slightly(log);
   }
-  PLANTAIN_INVARIANT(remedy_ == Remedy::kNone ? probe_.rate == 0 : now < borne_out_ + kMemory);
+  PLANTAIN_INVARIANT(is_left_ ? now < borne_out_ + kMemory : probe_.rate == 0);
 }
 
 void ShrinkWatch::recall(double rate) {
@@ -133,84 +128,43 @@ bool ShrinkWatch::has_shrunk_slightly(const DeliveryLog& log) const {
   return std::max(learnt, sent) + kRateDoubt < kSlightlyShrunkShare * former;
 }
 
-void ShrinkWatch::consider_leaving(const DeliveryLog& log, Ways ways, Instant now) {
-  short_until_ = now + kTrialTime;
-  const Carriage carriage = log.carriage(kSpan);
-  for (const Remedy remedy : {Remedy::kDearer, Remedy::kLastResort}) {
-    const WayRound way = ways(carriage, remedy);
-    if (way == WayRound::kWorse) return;
-    if (way == WayRound::kNone) continue;
-    if (way != WayRound::kCleared && now < returned_) return;
-    if (way == WayRound::kShort && remedy == Remedy::kDearer && !log.latest().is_lossy &&
-        !outlasts_prices(log))
-      return;
-    remedy_ = remedy;
-    before_leaving_ = carriage;
-    last_delivered_ = log.carriage(DeliveryLog::kGlance).delivered;
-    // TCP offers only what it gets.
-    traffic_ = fails_a_class_ ? carriage.lost : std::max(carriage.offered(), log.usual_rate(kReadingsToShow));
-    left_ = borne_out_ = last_way_round_ = now;
-    has_passed_ = has_room_beyond_class_ = was_relieved_ = has_passed_too_soon_ = fails_short_trains_ = false;
-    failed_before_leaving_ = probes_failed_;
-    readings_in_use_ = 0;
-    if (way == WayRound::kCleared || now > returned_ + kRelapseWithin) departures_ = DecayingPenalty(kMemory);
-    if (now > returned_ + kRelapseWithin) next_sharing_ = {};
-    // A link may dip twice more by chance. After that it is likelier that its probes mislead.
-    const double penalty = departures_.value(now);
-    departures_.add(penalty > 0 ? std::max(penalty - 1, 2.0) : 1, now);
-    return;
-  }
+void ShrinkWatch::leave(const DeliveryLog& log, Instant now) {
+  if (!log.covers(kSpan)) return;
+  is_left_ = true;
+  falls_short_ = false;
+  before_leaving_ = log.carriage(kSpan);
+  last_delivered_ = log.carriage(DeliveryLog::kGlance).delivered;
+  // TCP offers only what it gets.
+  traffic_ = fails_a_class_ ? before_leaving_.lost
+                            : std::max(before_leaving_.offered(), log.usual_rate(kReadingsToShow));
+  left_ = borne_out_ = now;
+  has_passed_ = has_room_beyond_class_ = has_passed_too_soon_ = fails_short_trains_ = false;
+  failed_before_leaving_ = probes_failed_;
+  readings_in_use_ = 0;
+  if (now > acquitted_ + kRelapseWithin) departures_ = DecayingPenalty(kMemory);
+  acquitted_ = Instant{-1h};  // A return for need says nothing of its probes.
+  // A link may dip twice more by chance. After that it is likelier that its probes mislead.
+  const double penalty = departures_.value(now);
+  departures_.add(penalty > 0 ? std::max(penalty - 1, 2.0) : 1, now);
 }
 
-void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
-  const WayRound way = ways(before_leaving_, remedy_);
-  if (way != WayRound::kNone) last_way_round_ = now;
-  if (way == WayRound::kWorse) {
-    short_until_ = now + kTrialTime;
-    if (now > left_ + kTrialTime) departures_ = DecayingPenalty(kMemory);  // No trial has failed.
-    return come_back(now + departures_.hold(kTrialTime, kLongestHold, now));
-  }
-  if (way == WayRound::kShort && !fails_a_class_ && share(ways, now)) return;
+void ShrinkWatch::await_mend(const DeliveryLog& log, Instant now) {
   // The class's limit may be the link's own, which no probe will exceed, unless another class gets more.
   has_room_beyond_class_ |=
       before_leaving_.delivered + kProbedMargin * traffic_ < kProbedShare * stated_rate_ ||
       (probe_.is_comparison && std::exchange(has_passed_, false));
   const bool may_be_sound = fails_a_class_ && !has_room_beyond_class_;
-  if (may_be_sound && now >= left_ + kRelapseWithin + departures_.hold(kTrialTime, kLongestHold, now))
-    return come_back(now);
-  if (now < left_ + kSettling / 2) return;
+  if (may_be_sound && now >= left_ + kRelapseWithin + departures_.hold(kFirstHold, kLongestHold, now))
+    return acquit(now);
 
-  // Explicit paths still overrun it, or all that is left of the way round is drained.
   const bool is_overrun = log.is_overrun(DeliveryLog::kGlance, waits_for_pace) ||
                           log.is_overrun(DeliveryLog::kGlance, waits_for_class_pace);
   const Carriage present = log.carriage(kSpan);
-  // At first only a loss that no price could end in time counts.
-  const Carriage latest = log.carriage(DeliveryLog::kGlance);
-  const bool loses_much =
-      now < left_ + kSettling ? latest.lost > latest.delivered / 2 : !present.is_responsive();
-  // What was queued before it was left is gone by now. What a long queue gives up counts as no loss.
-  const bool stays_backlogged = now >= left_ + kSettling && log.latest().waits_for_pace &&
-                                log.latest().queued_bytes > present.delivered * (kSettling / 2 / 1.0s);
-  // Later traffic may have come because the way round is full. Prices get time for it, unless the link has
-  // shrunk anew.
-  was_relieved_ |= now >= left_ + kSettling && !is_overrun && !stays_backlogged && present.is_responsive();
-  const bool awaits_prices =
-      (was_relieved_ || now >= left_ + kTrialTime) &&
-      std::max(present.delivered, log.carriage(1).delivered) >= kCollapsedShare * before_leaving_.delivered &&
-      !outlasts_prices(log);
-  const bool has_no_way = now > last_way_round_ + kSettling;
-  if (remedy_ == Remedy::kDearer &&
-      (has_no_way || (!awaits_prices && (stays_backlogged || (is_overrun && loses_much)))) &&
-      ways(has_no_way ? before_leaving_ : present, Remedy::kLastResort) <= WayRound::kShort) {
-    remedy_ = Remedy::kLastResort;
-    if (!has_no_way) before_leaving_ = present;
-    last_way_round_ = now;
-    return;
-  }
-  if (has_no_way) return come_back(now);
+  if (is_overrun && shed_traffic_ > 0)
+    before_leaving_.delivered = std::min(before_leaving_.delivered, present.delivered);
   if (now < left_ + kSettling) return;
 
-  const double load = latest.delivered;
+  const double load = log.carriage(DeliveryLog::kGlance).delivered;
   const double shrunk_rate = std::min(before_leaving_.delivered, kSlightlyShrunkShare * expected_rate());
   // A probe passes on a link that is a tenth too slow for it.
   const double most = std::max(expected_rate(), shrunk_rate / kShrunkShare);
@@ -229,7 +183,7 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   const bool carries_enough =
       is_overrun ? std::min(load, present.delivered) >= (kShrunkShare + kProbedShare) / 2 * most
                  : load >= std::min(kShrunkShare * expected_rate(), kProbedMargin * traffic_);
-  if (has_passed_ || (carries_enough && !fails_a_class_)) return come_back(now);
+  if (has_passed_ || (carries_enough && !fails_a_class_)) return acquit(now);
   if (is_overrun || (is_held && has_passed_too_soon_)) wanted.rate = 0;
   wanted.is_for_limited_class = fails_a_class_;
   wanted.is_comparison = may_be_sound && now >= left_ + kRelapseWithin / 2;
@@ -247,25 +201,13 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
     probe_ = wanted;
 }
 
-// The traffic may come by no upgraded router after all, and then loses more for some seconds. So that is
-// rare.
-bool ShrinkWatch::share(Ways ways, Instant now) {
-  if (now < next_sharing_) return false;
-  if (remedy_ == Remedy::kDearer) {
-    next_sharing_ = now + kMemory;
-    come_back(now + kTrialTime);
-    return true;
-  }
-  if (ways(before_leaving_, Remedy::kDearer) > WayRound::kShort) return false;
-  next_sharing_ = now + kLongestHold;
-  remedy_ = Remedy::kDearer;
-  was_relieved_ = true;
-  return true;
+void ShrinkWatch::acquit(Instant now) {
+  acquitted_ = now;
+  come_back();
 }
 
-void ShrinkWatch::come_back(Instant until) {
-  returned_ = until;
-  remedy_ = Remedy::kNone;
+void ShrinkWatch::come_back() {
+  is_left_ = falls_short_ = false;
   probe_ = {};
 }
 

@@ -15,12 +15,18 @@ constexpr Duration kLongestDelay = 1s;
 
 }  // namespace
 
-void WayPrices::hear(RouterId origin, const LoadReport& report) {
+std::vector<PortNumber> WayPrices::hear(RouterId origin, const LoadReport& report) {
+  std::vector<PortNumber> risen;
+  for (const LinkPrice& link : report) {
+    const auto known = links_.find({origin, link.port});
+    if (link.steps > (known != links_.end() ? known->second.steps : 0)) risen.push_back(link.port);
+  }
   links_.erase(links_.lower_bound({origin, PortNumber::kNone}),
                links_.upper_bound({origin, PortNumber{UINT8_MAX}}));
   for (const LinkPrice& link : report) {
     if (link.steps != 0 || link.round_trip_ms != 0) links_[{origin, link.port}] = link;
   }
+  return risen;
 }
 
 double WayPrices::round(Address link, const Graph& graph) const {

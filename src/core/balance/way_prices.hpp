@@ -12,8 +12,8 @@ namespace plantain {
 
 class WayPrices {
  public:
-  // In place of that router's last.
-  void hear(RouterId origin, const LoadReport& report);
+  // In place of that router's last. Returns the ports whose price has risen.
+  std::vector<PortNumber> hear(RouterId origin, const LoadReport& report);
   // The least price that some clean way round the link has no dearer link than. 0 if there is no way.
   double round(Address link, const Graph& graph) const;
   // The longest round trip to `router` over long links that could bring a tenth of `rate` towards it.

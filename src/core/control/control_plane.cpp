@@ -100,13 +100,10 @@ struct ControlPlane::Parts {
       prefixes.read(key, now);
     } else {
       const AdvertContent content = link_state.database().find(key)->content();
-      const OverrunReport overruns = decode_overrun_report(content);
-      ways_round.hear(key.origin, overruns, now);
-      if (!overruns.links.empty()) advisor.note_overrun(now);
+      advisor.hear(key.origin, decode_overrun_report(content), now);
       delays.hear(key.origin, decode_delay_report(content));
       LoadReport report = decode_load_report(content);
-      load.hear(key.origin, report);
-      for (const PortNumber port : ways_round.hear(key.origin, report, now))
+      for (const PortNumber port : load.hear(key.origin, report))
         load.note_rise(key.origin == table->self ? port : PortNumber::kNone);
       if (own_paths) own_paths->hear(key.origin, std::move(report));
       if (own_paths) own_paths->hear(key.origin, decode_move_notice(content), now);
@@ -146,8 +143,7 @@ struct ControlPlane::Parts {
     if (!ports_changed && routes.is_in(*table) && paths == table->paths && sampler == table->flow_sampler &&
         prefixes.table() == table->prefixes && failures.table() == table->failed_links &&
         doubts.table() == table->doubted_links && doubts_bind_pairs() == table->doubts_bind_pairs &&
-        fast_reroute == table->fast_reroute && limits.table() == table->packet_limits &&
-        advisor.sampled_ports() == table->sampled_ports) {
+        fast_reroute == table->fast_reroute && limits.table() == table->packet_limits) {
       return;
     }
     auto next = std::make_shared<ForwardingTable>(*table);
@@ -161,7 +157,6 @@ struct ControlPlane::Parts {
     next->doubts_bind_pairs = doubts_bind_pairs();
     next->fast_reroute = fast_reroute;
     next->packet_limits = limits.table();
-    next->sampled_ports = advisor.sampled_ports();
     table = std::move(next);
     shell.publish(table);
   }
@@ -183,8 +178,7 @@ struct ControlPlane::Parts {
   MoveNotice reported_moves;
   DelayReporter own_delays;
   LinkDelays delays;
-  WaysRound ways_round;
-  LinkAdvisor advisor{ways_round};
+  LinkAdvisor advisor;
   std::optional<OwnPaths> own_paths;  // A legacy router has none.
 };
 
@@ -254,6 +248,7 @@ void ControlPlane::advance(Instant now) {
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
     const std::vector<EdgeIndex> repriced = parts.views.learn(graph, now);
     for (const PortNumber port : ports_at_risk(*graph, settings().id, repriced)) parts.shell.check_link(port);
+    if (!repriced.empty()) parts.advisor.note_new_costs(*graph, repriced, now);
     parts.failures.follow(*graph, repriced);
     parts.doubts.learn(graph, repriced, now);
     parts.routes.learn(graph, repriced, parts.builder.take_missed_alarms(), now);

@@ -375,18 +375,8 @@ class Forwarder::Engine {
       decision = *onward;
     } else if (decision.drop == PacketDrop::kTrail && hold(record, arrival)) {
       return;
-    } else if (!table_.sampled_ports.empty()) [[unlikely]] {
-      sample_for(decision.port, record);
     }
     conclude(record, arrival, decision);
-  }
-
-  [[gnu::noinline]] void sample_for(PortNumber port, Record record) {
-    const auto sampled = std::ranges::find(table_.sampled_ports, port, &SampledPort::port);
-    if (sampled == table_.sampled_ports.end() || --routed_to_sample_ > 0) return;
-    const TrailView first_hop(record.trail.bytes().data(), std::min<std::size_t>(record.trail.hops(), 1));
-    routed_to_sample_ = sampled->sampler->add(
-        {0, static_cast<std::uint16_t>(record.payload.size()), record.header.egress, RecentTrail(first_hop)});
   }
 
   [[gnu::noinline]] bool hold(Record record, Arrival arrival) {
@@ -610,7 +600,6 @@ class Forwarder::Engine {
   HeldPackets held_{kMostHeldBytes};
   HeldPackets waiting_{kMostWaitingBytes};
   unsigned packets_to_sample_ = 1;
-  unsigned routed_to_sample_ = 1;
   Instant waiting_due_ = kNever;
   bool is_short_of_memory_ = false;
   Duration input_wait_{};  // Of what is being read.

@@ -41,14 +41,6 @@ inline bool reaches(const RouteTable& routes, RouterId router) {
   return raw(router) < routes.size() && routes[raw(router)].port != PortNumber::kNone;
 }
 
-// Workers sample what is routed to it, with the first hop of its trail (rule B7).
-struct SampledPort {
-  PortNumber port{};
-  std::shared_ptr<FlowSampler> sampler;
-
-  bool operator==(const SampledPort&) const = default;
-};
-
 struct ForwardingTable {
   RouterId self{};
   Mode mode = Mode::kLegacy;
@@ -69,7 +61,6 @@ struct ForwardingTable {
   std::shared_ptr<const RouteTable> hopeful_routes;
   std::shared_ptr<FlowSampler> flow_sampler;          // For the workers to fill. Null in a legacy router.
   std::shared_ptr<const PacketLimits> packet_limits;  // Null unless this router takes jumbos.
-  std::vector<SampledPort> sampled_ports;
 
   std::size_t largest_packet_to(RouterId egress) const {
     if (!packet_limits) return kCustomerMtu;

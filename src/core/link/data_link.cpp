@@ -351,9 +351,14 @@ Instant DataLink::advance() {
   next(hand_over());
   if (!is_retired() && now >= next_review_) review();
   std::size_t buffer_bytes = 0;
-  queues_.for_each([&](ClassQueue& queue) { buffer_bytes += queue.stream.buffer().bytes(); });
+  std::uint64_t admitted = 0;
+  queues_.for_each([&](ClassQueue& queue) {
+    buffer_bytes += queue.stream.buffer().bytes();
+    admitted += queue.stream.bundler().bytes_closed();
+  });
   report_buffers(buffer_bytes);
   if (is_retired()) return due_;
+  figures_.gauges[LinkGauge::kUndeliveredBytes].set(admitted - figures_.gauges(LinkGauge::kDeliveredBytes));
   for (const auto& lane : lanes_) {
     if (const auto inquiry = std::exchange(lane->inquiry, nullptr)) testify(*lane, *inquiry);
   }
@@ -831,7 +836,6 @@ void DataLink::review() {
   std::size_t queued = 0;
   std::size_t paced = 0;
   std::size_t paced_apart = 0;
-  std::uint64_t admitted = 0;
   const bool is_paced = monitor_.rate->pace() != kUnpaced && !monitor_.is_quiet(now);
   queues_.for_each([&](ClassQueue& queue) {
     if (reviews_ % kReviewsPerTrim == 0) queue.stream.trim();
@@ -839,7 +843,6 @@ void DataLink::review() {
     if (!monitor_.is_quiet(now)) try_again(queue);
     delay = std::max(delay, queue.stream.queue_delay(now));
     queued += queue.stream.queued_bytes();
-    admitted += queue.stream.bundler().bytes_closed();
     // A limit on the default class is as good as one on the link.
     const bool is_usual = queue.traffic_class == TrafficClass::kDefault && !monitor_.is_quiet(now);
     if (queue.own_pace == kUnpaced ? is_paced : is_usual) paced += queue.stream.queued_bytes();
@@ -875,7 +878,6 @@ void DataLink::review() {
   gauges[LinkGauge::kClassPacedBytes].set(paced_apart);
   gauges[LinkGauge::kExpeditedBytes].set(offered_at_review_[raw(TrafficClass::kExpedited)]);
   gauges[LinkGauge::kAssuredBytes].set(offered_at_review_[raw(TrafficClass::kAssured)]);
-  gauges[LinkGauge::kUndeliveredBytes].set(admitted - gauges(LinkGauge::kDeliveredBytes));
   gauges[LinkGauge::kBusyHosts].set(monitor_.has_overloaded_end(now) || is_neighbor_behind() ||
                                     lateness_ > 0ns);
   gauges[LinkGauge::kSentBytesPerSecond].set(

@@ -494,13 +494,14 @@ void Adjacency::update_status(Instant now) {
   }
   context_.ports_changed |=
       std::exchange(report_.loss_grade, standing_.loss_grade()) != standing_.loss_grade();
+  context_.ports_changed |= std::exchange(is_held_, is_held_for_failure(now)) != is_held_for_failure(now);
   if (is_suspect(now)) {
     set_status(LinkStatus::kSuspect, LinkCause::kSilence, now);
   } else if (standing_.loss_grade() > 0) {
     set_status(LinkStatus::kLossy, LinkCause::kLoss, now);
   } else if (standing_.has_shrunk()) {
-    set_status(LinkStatus::kLossy, LinkCause::kShrunk, now);
-  } else if (standing_.is_held_down(now)) {
+    set_status(LinkStatus::kLossy, is_held_down(now) ? LinkCause::kHeldDown : LinkCause::kShrunk, now);
+  } else if (is_held_) {
     set_status(LinkStatus::kLossy, LinkCause::kHeldDown, now);
   } else {
     set_status(LinkStatus::kUp, LinkCause::kNone, now);
@@ -735,8 +736,7 @@ std::optional<AdvertLink> Adjacency::advertised() const {
   // There is one condition for a link, so either end's drain shows as one more degree of loss.
   const bool is_drained = settings().drained || session_->neighbor.drained;
   const LinkAdvice& advice = standing_.advice();
-  const bool is_only_dearer = report_.cause == LinkCause::kShrunk && advice.remedy == Remedy::kDearer;
-  if (status() == LinkStatus::kLossy && !is_only_dearer && !advice.is_needed)
+  if (advice.remedy == Remedy::kLastResort || (status() == LinkStatus::kLossy && is_held_))
     condition = lossy_condition(std::min(report_.loss_grade + (is_drained ? 1 : 0), kLossDegrees - 1));
   if (status() == LinkStatus::kSuspect) condition = LinkCondition::kSuspect;
   const std::uint32_t cost = std::max(settings().cost, advice.remedy == Remedy::kNone ? 0 : kDearerCost);

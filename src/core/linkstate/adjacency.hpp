@@ -59,6 +59,8 @@ class Adjacency {
   void note_accusation(Instant now);
   unsigned loss_grade() const { return standing_.loss_grade(); }
   void advise(LinkAdvice advice) { context_.ports_changed |= standing_.advise(advice); }
+  bool is_held_down(Instant now) const { return standing_.is_held_down(now); }
+  bool is_held_for_failure(Instant now) const { return standing_.is_held_for_failure(now); }
   void set_carrier(bool present, Instant now);
   void reconfigure(const PortSettings& settings, Instant now);
   // Silence so far was by other timers.
@@ -86,7 +88,6 @@ class Adjacency {
   LinkStatus status() const { return report_.status; }
   Instant since() const { return report_.since; }
   RouterId neighbor() const { return report_.neighbor; }
-  bool is_held_down(Instant now) const { return standing_.is_held_down(now); }
   bool is_trusted(Instant now) const { return session_ && session_->flooder.is_trusted(now); }
   bool is_up_ahead_of_prefixes() const { return status() >= LinkStatus::kUp && !session_->synced; }
   // The neighbour is heard, and yet the two databases stay different.
@@ -199,6 +200,7 @@ class Adjacency {
   Instant held_unless_known_until_{};
   std::unique_ptr<Session> session_;
   LinkStanding standing_;
+  bool is_held_ = false;
 };
 
 }  // namespace plantain

@@ -8,8 +8,6 @@ namespace plantain {
 namespace {
 
 constexpr std::uint8_t kOverrunItem = 10;
-constexpr std::uint8_t kAwaitedItem = 11;
-constexpr std::uint8_t kWantedItem = 13;
 constexpr std::uint8_t kFormerRatesItem = 14;
 constexpr std::uint8_t kOverBit = 1;
 constexpr std::uint8_t kShrunkBit = 2;
@@ -51,10 +49,6 @@ Overrun read_overrun(ByteReader& reader) {
           (flags & kShrunkBit) != 0};
 }
 
-AwaitedLink read_awaited(ByteReader& reader) {
-  return {{reader.read<RouterId>(), reader.read<PortNumber>()}};
-}
-
 FormerRates read_former(ByteReader& reader) {
   return {reader.read<PortNumber>(), read_rate(reader), read_rate(reader)};
 }
@@ -75,30 +69,17 @@ void add_overrun_report(AdvertContent& content, const OverrunReport& report) {
     const std::uint8_t flags = (link.is_over ? kOverBit : 0) | (link.has_shrunk ? kShrunkBit : 0);
     append(links, link.port, flags, code_of(link.delivered), code_of(link.lost), code_of(link.room));
   }
-  Bytes awaited;
-  Bytes wanted;
-  for (const AwaitedLink& each : those_that_fit(report.awaited)) {
-    append(awaited, each.link.router, each.link.port);
-    append(wanted, code_of(each.wanted));
-  }
   Bytes former;
   for (const FormerRates& link : those_that_fit(report.former))
     append(former, link.port, code_of(link.sent), code_of(link.received));
 
   add_if_it_fits(content, kOverrunItem, std::move(links));
-  add_if_it_fits(content, kAwaitedItem, std::move(awaited));
-  add_if_it_fits(content, kWantedItem, std::move(wanted));
   add_if_it_fits(content, kFormerRatesItem, std::move(former));
 }
 
 OverrunReport decode_overrun_report(const AdvertContent& content) {
-  OverrunReport report{read_entries(content, kOverrunItem, read_overrun),
-                       read_entries(content, kAwaitedItem, read_awaited),
-                       read_entries(content, kFormerRatesItem, read_former)};
-  const std::vector<float> wanted = read_entries(content, kWantedItem, read_rate);
-  for (std::size_t index = 0; index < std::min(wanted.size(), report.awaited.size()); ++index)
-    report.awaited[index].wanted = wanted[index];
-  return report;
+  return {read_entries(content, kOverrunItem, read_overrun),
+          read_entries(content, kFormerRatesItem, read_former)};
 }
 
 }  // namespace plantain

@@ -15,17 +15,9 @@ struct Overrun {
   float delivered = 0;
   float lost = 0;  // Dropped, marked or piling up.
   float room = 0;  // By how much it delivers more than it was offered before, or once it is over, now.
-  bool has_shrunk = false;  // It delivers clearly less than it should, so its router would leave it.
+  bool has_shrunk = false;  // Or is otherwise faulty, so that its router would leave it.
 
   bool operator==(const Overrun&) const = default;
-};
-
-// Another router's link, for whose lack of room this one keeps a bad link in use.
-struct AwaitedLink {
-  Address link;
-  float wanted = 0;  // The room that would do. A router of 0.9.0 does not say.
-
-  bool operator==(const AwaitedLink&) const = default;
 };
 
 // What a link that may have shrunk used to carry, or 0.
@@ -41,7 +33,6 @@ struct OverrunReport {
   static constexpr std::size_t kMostOfEach = 8;
 
   std::vector<Overrun> links;
-  std::vector<AwaitedLink> awaited;
   std::vector<FormerRates> former;
 
   bool operator==(const OverrunReport&) const = default;

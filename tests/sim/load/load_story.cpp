@@ -37,7 +37,11 @@ class Player {
                  {[this](RouterSettings& settings) { configure(settings); },
                   [this](RouterIndex /*router*/, ByteView packet) { return receive(packet); }}),
         senders_(story.demands.size()),
-        gaps_(story.demands.size()) {}
+        gaps_(story.demands.size()),
+        record_{
+            std::vector(story.demands.size(), std::vector<StoryRecord::Bin>(to / StoryRecord::kBin + 1))} {}
+
+  const StoryRecord& record() const { return record_; }
 
   double play() {
     for (LinkIndex link = 0; link < story_.links.size(); ++link) {
@@ -132,7 +136,22 @@ class Player {
     store_be16(&packet[kIpv4HeaderSize + 4], kPacketSize - kIpv4HeaderSize);
     store(&packet[kBodyOffset], (network_.now() - zero_).count());
     sent_ += demand == 0 && network_.now() >= zero_ + from_ ? 1 : 0;
+    ++record_.demands[demand][(network_.now() - zero_) / StoryRecord::kBin].sent;
     network_.fabric().offer(source, std::move(packet));
+    count_cost_changes();
+  }
+
+  void count_cost_changes() {
+    const ControlPlane* control = network_.control_of(0);
+    if (control == nullptr || network_.now() < next_look_) return;
+    next_look_ = network_.now() + StoryRecord::kBin;
+    const EdgeCosts& costs = control->installed_graph().costs;
+    costs_.resize(costs.size(), kUnusable);
+    for (EdgeIndex edge = 0; edge < costs.size(); ++edge) {
+      if (costs[edge] >= kSuspectPenalty) continue;
+      record_.cost_changes += costs_[edge] != kUnusable && costs_[edge] != costs[edge] ? 1 : 0;
+      costs_[edge] = costs[edge];
+    }
   }
 
   bool receive(ByteView packet) {
@@ -140,6 +159,8 @@ class Player {
     const Duration sent(load<Duration::rep>(&packet[kBodyOffset]));
     const bool is_judged = packet[kIpv4SourceOffset + 6] == 0 && sent >= from_;
     delivered_ += is_judged && network_.now() <= zero_ + sent + kLatest ? 1 : 0;
+    record_.demands[packet[kIpv4SourceOffset + 6]][sent / StoryRecord::kBin].delivered +=
+        network_.now() <= zero_ + sent + kLatest ? 1 : 0;
     return true;
   }
 
@@ -150,6 +171,9 @@ class Player {
   Network network_;
   Agenda senders_;
   std::vector<Duration> gaps_;
+  StoryRecord record_;
+  std::vector<Cost> costs_;
+  Instant next_look_{};
   Random ports_{story_.seed};
   Instant zero_{};
   double sent_ = 0;
@@ -174,6 +198,12 @@ std::string words_for(const LoadStory::Restart& restart) {
 double loss_after(const LoadStory& story, Duration grace, Duration span, std::ostream* log) {
   const Duration from = story.steps.back().at + grace;
   return Player(story, from, from + span, log).play();
+}
+
+StoryRecord record_of(const LoadStory& story, Duration after_last_step, std::ostream* log) {
+  Player player(story, {}, story.steps.back().at + after_last_step, log);
+  player.play();
+  return player.record();
 }
 
 std::string to_string(const LoadStory& story) {

@@ -69,6 +69,19 @@ inline constexpr double kWireFactor = 1.09;
 // `grace` after the last step.
 double loss_after(const LoadStory& story, Duration grace, Duration span, std::ostream* log = nullptr);
 
+// A whole run, for comparing designs. Packets count in the tenth of a second in which they were sent.
+struct StoryRecord {
+  static constexpr Duration kBin = 100ms;
+  struct Bin {
+    double sent = 0;
+    double delivered = 0;
+  };
+
+  std::vector<std::vector<Bin>> demands;
+  int cost_changes = 0;  // That router 0 has installed, of links that stayed up.
+};
+StoryRecord record_of(const LoadStory& story, Duration after_last_step, std::ostream* log = nullptr);
+
 std::string to_string(const LoadStory& story);
 
 }  // namespace plantain::sim

@@ -1,9 +1,9 @@
-#include "core/balance/shrink_watch.hpp"
-
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
+
+#include "support/lone_link.hpp"
 
 namespace plantain {
 namespace {
@@ -28,23 +28,15 @@ class WatchedLink : public ::testing::Test {
       reading.waits_for_pace = offered > carried && queues && finds_pace;
       reading.rate = offered > carried && finds_pace ? carried : reading.stated_rate;
       play_probe(rate * 1e6 - carried);
-      log_.note(reading, now_ += 100ms);
-      watch.note(
-          log_,
-          [this](const Carriage&, Remedy remedy) {
-            return remedy >= least_remedy ? way_round : WayRound::kNone;
-          },
-          now_);
+      watch.note(reading, now_ += 100ms);
       departures += !was_out && is_out() ? 1 : 0;
     }
     return departures;
   }
   bool is_out() const { return watch.remedy() != Remedy::kNone; }
 
-  ShrinkWatch watch;
+  LoneLink watch;
   LinkReading reading;
-  WayRound way_round = WayRound::kOpen;
-  Remedy least_remedy = Remedy::kDearer;
   double stays = 0;
   double bucket = 0;  // In megabytes.
   bool passes_probes = false;
@@ -61,7 +53,6 @@ class WatchedLink : public ::testing::Test {
     if (probed_ > probe.length) watch.note_probe_passed();
   }
 
-  DeliveryLog log_;
   Instant now_{1h};
   double tokens_ = 0;
   Duration probed_{};
@@ -150,74 +141,11 @@ TEST_F(WatchedLink, OneThatKeepsFailingItsProbesIsNotTriedByItsTraffic) {
   EXPECT_FALSE(is_out());
 }
 
-TEST_F(WatchedLink, OneThatUpgradedRoutersCouldShareIsLeftOnlyIfPricesFailAndThenStaysOut) {
-  run(2s, 2, 10);
-  way_round = WayRound::kShort;
-  EXPECT_EQ(run(1500ms, 2, 1), 0);
-  EXPECT_LE(run(10s, 2, 1), 2);
-  EXPECT_EQ(run(5min, 2, 1), 0);
-  EXPECT_TRUE(is_out());
-}
-
-TEST_F(WatchedLink, ALastResortIsOnlyDearerAgainIfItsWayRoundIsTooSmall) {
-  run(2s, 2, 10);
-  stays = 1;
-  run(3s, 2, 1);
-  ASSERT_EQ(watch.remedy(), Remedy::kLastResort);
-  stays = 0.25;
-  way_round = WayRound::kShort;
-  run(5s, 2, 1);
-  EXPECT_EQ(watch.remedy(), Remedy::kDearer);
-}
-
 TEST_F(WatchedLink, StatingTheLowerRateEndsTheVerdict) {
   reading.stated_rate = 10e6;
   EXPECT_EQ(run(2s, 2, 1), 1);
   reading.stated_rate = 1e6;
   EXPECT_EQ(run(10s, 2, 1), 0);
-  EXPECT_FALSE(is_out());
-}
-
-TEST_F(WatchedLink, OnlyAnOpenWayRoundWillDo) {
-  run(2s, 2, 10);
-  for (const WayRound way : {WayRound::kWorse, WayRound::kNone}) {
-    way_round = way;
-    EXPECT_EQ(run(10s, 2, 1), 0);
-  }
-  way_round = WayRound::kOpen;
-  EXPECT_EQ(run(200ms, 2, 1), 1);
-}
-
-TEST_F(WatchedLink, ItReturnsForNeedAtOnceAndTrialsThatKeepFailingGrowRare) {
-  run(2s, 2, 10);
-  int trials = 0;
-  for (int step = 0; step < 3000; ++step) {
-    const bool was_out = is_out();
-    way_round = was_out ? WayRound::kWorse : WayRound::kOpen;
-    trials += run(100ms, 2, 1);
-    ASSERT_FALSE(was_out && is_out());
-  }
-  EXPECT_GT(trials, 1);
-  EXPECT_LT(trials, 15);
-}
-
-TEST_F(WatchedLink, AWayRoundThatHadRoomIsTakenAgainOnceItIsFree) {
-  run(2s, 2, 10);
-  run(6s, 2, 1);
-  way_round = WayRound::kWorse;
-  run(2s, 2, 1);
-  EXPECT_FALSE(is_out());
-  way_round = WayRound::kOpen;
-  EXPECT_EQ(run(1s, 2, 1), 1);
-}
-
-TEST_F(WatchedLink, TheVerdictOutlastsAStallOfTheWayRoundButNotItsFailure) {
-  run(2s, 2, 10);
-  run(2s, 2, 1);
-  way_round = WayRound::kNone;
-  run(300ms, 2, 1);
-  EXPECT_TRUE(is_out());
-  run(1s, 2, 1);
   EXPECT_FALSE(is_out());
 }
 
@@ -227,13 +155,6 @@ TEST_F(WatchedLink, ItIsALastResortOnlyIfACostCannotRelieveIt) {
   run(10s, 2, 1);
   EXPECT_EQ(watch.remedy(), Remedy::kDearer);
   run(1s, 2, 0.2);
-  EXPECT_EQ(watch.remedy(), Remedy::kLastResort);
-}
-
-TEST_F(WatchedLink, ADrainedWayRoundMakesItALastResort) {
-  run(2s, 2, 10);
-  least_remedy = Remedy::kLastResort;
-  run(1s, 2, 1);
   EXPECT_EQ(watch.remedy(), Remedy::kLastResort);
 }
 

@@ -1,0 +1,315 @@
+#include "core/balance/link_trial.hpp"
+
+#include <algorithm>
+
+namespace plantain {
+namespace {
+
+// Longer than a stall.
+constexpr std::size_t kReadingsToLeave = 4;
+// Longer than a probe slows a link down.
+constexpr std::size_t kReadingsToCollapse = 8;
+constexpr std::size_t kReadingsToPrice = 24;
+// For its own loss to end, once it has left.
+constexpr Duration kGlanceTime = 300ms;
+// A shorter rise is likelier to be a moment's burst.
+constexpr Duration kBurst = 667ms;
+// For routes to change, and links to report what that did.
+constexpr Duration kSettling = 1s;
+// A loss that lasts longer is no other link's trial.
+constexpr Duration kLasting = 1500ms;
+constexpr Duration kTrialTime = 2s;
+constexpr Duration kTimeForPrices = 2500ms;
+// An idle link's slight grade comes and goes, and a full one is graded slowly.
+constexpr Duration kGradeMemory = 30s;
+// A slight grade is no cause until so many seconds of its traffic have been lost.
+constexpr double kSlightSpell = 0.15;
+// Rates that differ by less may be the same.
+constexpr double kMargin = 0.1;
+// Traffic that has fallen to this share has changed.
+constexpr double kFallenShare = 0.7;
+// What promise 3 allows.
+constexpr double kAllowedLoss = 1e-3;
+
+// A direction that is full takes a slight loss for congestion, so only its other end may find the grade.
+bool is_other_end_unaware(const LinkTrial::Scene& scene, Instant now) {
+  const auto back = scene.board.links().find(scene.map.far_end);
+  if (!scene.meter.gauge.is_graded() || back == scene.board.links().end()) return false;
+  const auto& [fact, since] = back->second;
+  return !fact.has_shrunk && now - kLasting > since && !Carriage{fact.delivered, fact.lost}.is_responsive();
+}
+
+}  // namespace
+
+void LinkTrial::note(const Scene& scene, Instant now) {
+  LinkMeter& meter = scene.meter;
+  if (meter.gauge.is_graded()) last_graded_ = now;
+  const bool overflows = advice_.remedy == Remedy::kNone && !meter.gauge.present().is_responsive();
+  const Duration spell = kShortestReadingInterval * static_cast<int>(meter.gauge.readings_with_loss());
+  kin_.follow_bequest(scene.map, overflows ? now - spell : kNever, now);
+  if (advice_.remedy == Remedy::kNone) return consider_leaving(scene, now);
+
+  absence_.was_harmful |= meter.gauge.is_harmful();
+  absence_.had_shrunk |= meter.shrink.falls_short();
+  if (meter.shrink.falls_short()) meter.shrink.leave(meter.log, now);
+  const Rise rise = rise_elsewhere(scene, now);
+  choose_remedy(scene, rise, now);
+  if (!is_mended(scene, now)) return consider_returning(scene, rise, now);
+  advice_ = {};
+  if (absence_.was_harmful) last_graded_ = Instant{-1h};
+}
+
+void LinkTrial::note_new_costs(std::span<const Address> left, bool are_of_others, Instant now) {
+  kin_.note_new_costs(left, now);
+  if (need_ && are_of_others) need_->has_news = true;
+}
+
+bool LinkTrial::was_graded(Instant now) const { return now < last_graded_ + kGradeMemory; }
+
+// A loss that has only just begun may be the doing of the link's other end, or of a link that left before it.
+void LinkTrial::follow_baseline(const Scene& scene, Instant now) {
+  const EdgeIndex edge = scene.map.edge();
+  if (edge == kNoEdge || scene.map.graph.costs[edge] >= kLossyPenalty) return;
+  baseline_.clear();
+  for (const auto& [link, entry] : scene.board.links()) {
+    if (entry.fact.lost > 0 && (need_ || now - kSettling > entry.since)) baseline_[link] = entry.fact.lost;
+  }
+}
+
+LinkTrial::Rise LinkTrial::rise_elsewhere(const Scene& scene, Instant now) {
+  for (auto& [link, lost] : baseline_) lost = std::min<double>(lost, scene.board.fact_of(link).lost);
+  Rise rise;
+  double most = 0;
+  for (const auto& [link, entry] : scene.board.links()) {
+    const Overrun& fact = entry.fact;
+    // A faulty link is about to leave in its turn.
+    if (link == scene.map.link || fact.lost == 0 || (fact.has_shrunk && now - kSettling < entry.since))
+      continue;
+    // A harmful link has left with its explicit paths, and prices must divide their traffic anew.
+    if (absence_.was_harmful && absence_.was_steered && now - kTimeForPrices < entry.since) continue;
+    const auto found = baseline_.find(link);
+    const double former = found != baseline_.end() ? found->second : 0;
+    double more = fact.lost - former;
+    if (former > 0 && more < kLossCoarseness * (fact.lost + fact.delivered)) continue;
+    // It was full already, and has got far more than the link ever had.
+    if (found != baseline_.end() && now > absence_.since + kTrialTime && more > 2 * absence_.before.offered())
+      continue;
+    // TCP loses little wherever it is, and shows a smaller way only by sending less.
+    if (absence_.had_transfers && former == 0 && entry.since < absence_.since + kTrialTime)
+      more = std::max(more, absence_.before.offered() - fact.delivered);
+    if (!kin_.is_heir(scene.map, link, advice_.remedy != Remedy::kDearer)) continue;
+    rise.lost += more;
+    rise.offered += fact.delivered + more;
+    if (more > most) rise.culprit = link;
+    most = std::max(most, more);
+  }
+  return rise;
+}
+
+// Prices go first, since new costs make upgraded routers divide their traffic anew.
+bool LinkTrial::has_own_cause(const Scene& scene, Instant now) {
+  const LossGauge& gauge = scene.meter.gauge;
+  const Carriage& own = gauge.present();
+  const std::size_t readings = gauge.readings_with_loss();
+  // The map may mislead, so they get half the time unless they have begun to help.
+  const bool has_fallen = own.offered() < (1 - kMargin) * gauge.former_traffic();
+  const auto awaits_prices = [&] {
+    return readings < kReadingsToPrice / (has_fallen ? 1 : 2) && kin_.is_steered(scene.map);
+  };
+  if (gauge.is_harmful() || (is_other_end_unaware(scene, now) && may_be_last_resort(scene, now))) return true;
+  if (scene.meter.shrink.falls_short() && (own.lost > 2 * own.delivered || !awaits_prices())) return true;
+  if (!gauge.loses_now() || readings < kReadingsToLeave) return false;
+  if (kin_.has_bequest() && !own.is_responsive() && readings > kReadingsToLeave) return true;
+  return was_graded(now) && (need_ || turns_.endured() > kSlightSpell * own.offered()) && !awaits_prices();
+}
+
+void LinkTrial::consider_leaving(const Scene& scene, Instant now) {
+  follow_baseline(scene, now);
+  advice_.is_needed = scene.is_held_for_failure && (advice_.is_needed || rise_elsewhere(scene, now).culprit);
+  const bool is_faulty = may_leave(now) || scene.meter.shrink.falls_short();
+  if (!need_ && !is_faulty) return;
+
+  // A link before or after a graded one may be losing its traffic.
+  const Carriage& own = scene.meter.gauge.present();
+  bool has_cause = has_own_cause(scene, now);
+  double lost = own.lost;
+  Losses in_series;
+  for (const auto& [link, entry] : scene.board.links()) {
+    const Overrun& fact = entry.fact;
+    if (!was_graded(now) || own.delivered <= kLeastTraffic || fact.lost <= kLossCoarseness * fact.delivered ||
+        !kin_.is_in_series(scene.map, link))
+      continue;
+    in_series[link] = fact.lost;
+    const bool was_tried = entry.since < turns_.switched() && now < turns_.switched() + kLongestWait;
+    const double at_stake = fact.lost - (was_tried && unspared_.contains(link) ? unspared_[link] : 0);
+    if (at_stake < kLossCoarseness * (fact.delivered + fact.lost)) continue;
+    lost += at_stake;
+    has_cause |= now - (fact.has_shrunk ? kTrialTime : kLasting) > entry.since;
+  }
+  if (lost <= kAllowedLoss * own.delivered) lost = 0;
+  turns_.note(lost, now);
+  if (need_ && !ends_need(scene, lost, now)) return;
+  if (has_cause) return leave(scene, std::move(in_series), now);
+  if (!is_faulty && lost == 0) need_.reset();
+}
+
+bool LinkTrial::is_return_on_trial(Instant now) const {
+  return need_ && turns_.is_trial() &&
+         now < turns_.switched() + (need_->is_to_share ? 2 : 1) * kTimeForPrices + kSettling;
+}
+
+bool LinkTrial::ends_need(const Scene& scene, double lost, Instant now) {
+  const LossGauge& gauge = scene.meter.gauge;
+  const Carriage& own = gauge.present();
+  const Duration age = now - turns_.switched();
+  // Prices get longer if they have begun to help.
+  const Duration to_share = (lost < kFallenShare * absence_.before.lost ? 2 : 1) * kTimeForPrices;
+  if (age < (need_->is_to_share ? to_share : turns_.is_trial() ? kBurst : kSettling)) return false;
+
+  const Overrun culprit = scene.board.fact_of(need_->culprit);
+  need_->doubts_room &= culprit.is_over || absence_.was_steered;
+  if (culprit.is_over && !need_->doubts_room && culprit.room > (1 + kMargin) * own.delivered) {
+    last_resort_wait_ = {};
+    need_->has_room = true;
+    return lost > 0 || !need_->is_to_share;
+  }
+  // Figures are withdrawn when a probe passes, and by a router of 0.10.0 that nobody awaits.
+  need_->has_news |= culprit.delivered == 0;
+  const auto has_turn = [&](double risk) { return turns_.has_turn(scene.map.link, risk, now); };
+  if (lost == 0) return need_->has_news && has_turn(0);
+
+  // What leaving would lose. Its return may have spared the culprit less, and its traffic may have fallen.
+  double feared = need_->lost_by_leaving;
+  if (!absence_.had_transfers) {
+    if (age > kSettling + kGlanceTime && culprit.lost > 0)
+      feared = std::min(feared, need_->lost_there - culprit.lost);
+    if (is_return_on_trial(now) && lost > (1 + kMargin) * feared) return true;
+    need_->most_offered = std::max(need_->most_offered, own.offered());
+    if (own.offered() < kFallenShare * need_->most_offered) feared = 0;
+  }
+  // The culprit's own probes measure its room afresh, at no cost to traffic.
+  const bool lacks_room = culprit.is_over && culprit.room < own.delivered && feared > lost;
+  return age > kLongestWait || (need_->has_news ? has_turn(0) : !lacks_room && has_turn(feared - lost));
+}
+
+void LinkTrial::leave(const Scene& scene, Losses lost_in_series, Instant now) {
+  const bool undoes = is_return_on_trial(now);
+  if (undoes && need_->is_to_share) next_sharing_ = now + kLongestWait;
+  ShrinkWatch& shrink = scene.meter.shrink;
+  const LossGauge& gauge = scene.meter.gauge;
+  Carriage before = gauge.present();
+  // Leaving for a slight grade must not hide that it has shrunk.
+  const bool seems_shrunk = gauge.is_graded() && !gauge.is_harmful() && !before.is_responsive() &&
+                            before.delivered < kShrunkShare * shrink.expected_rate();
+  const bool had_transfers =
+      !gauge.is_harmful() && lost_in_series.empty() &&
+      (before.is_responsive() || before.offered() < kFallenShare * gauge.former_traffic());
+  if (had_transfers) before.lost = std::max(before.lost, gauge.former_traffic() - before.delivered);
+  // Its other end may have moved the traffic already.
+  if (gauge.is_harmful()) before.delivered = std::max(before.delivered, gauge.former_traffic() - before.lost);
+  absence_ = {
+      .before = before,
+      .had_transfers = had_transfers,
+      .was_harmful = gauge.is_harmful(),
+      .had_shrunk = shrink.falls_short() || (seems_shrunk && before.delivered < shrink.expected_rate() / 2),
+      .was_steered = kin_.is_steered(scene.map),
+      .saw_room = need_ && need_->has_room,
+      .since = now,
+      .lost_in_series = std::move(lost_in_series)};
+  if (shrink.falls_short() || seems_shrunk) shrink.leave(scene.meter.log, now);
+  need_.reset();
+  advice_ = {Remedy::kDearer};
+  choose_remedy(scene, {}, now);
+  turns_.note_switch(!undoes, now);
+}
+
+bool LinkTrial::may_be_last_resort(const Scene& scene, Instant now) const {
+  const LossGauge& gauge = scene.meter.gauge;
+  const bool harms =
+      gauge.is_harmful() && gauge.present().delivered > kLeastTraffic && now > turns_.switched() + kSettling;
+  return last_resort_wait_ == 0s || now >= last_resort_changed_ + (harms ? last_resort_wait_ : kLongestWait);
+}
+
+// A last resort also moves explicit paths, and the other direction. It is one only while that harms nobody.
+void LinkTrial::choose_remedy(const Scene& scene, const Rise& rise, Instant now) {
+  if (advice_.remedy == Remedy::kLastResort && rise.culprit) {
+    advice_.remedy = Remedy::kDearer;
+    const bool has_failed = now < std::exchange(last_resort_changed_, now) + kTrialTime;
+    last_resort_wait_ = std::clamp(has_failed ? 2 * last_resort_wait_ : 0s, kTrialTime, kLongestWait);
+  }
+  // Later traffic may have come because the way round is full. Prices get time for that.
+  const LossGauge& gauge = scene.meter.gauge;
+  const Duration age = now - absence_.since;
+  const bool has_collapsed = gauge.present().delivered < absence_.before.delivered / 2;
+  const bool have_prices_acted = gauge.present().offered() < absence_.before.offered() / 2;
+  const bool has_lasted =
+      (age < kLasting && (!absence_.was_steered || have_prices_acted)) ||
+      gauge.readings_with_loss() >= (has_collapsed ? kReadingsToCollapse : kReadingsToPrice);
+  const bool still_fails =
+      gauge.loses_now() && !gauge.present().is_responsive() && age >= kSettling / 2 && has_lasted;
+  if (advice_.remedy == Remedy::kDearer && !rise.culprit && may_be_last_resort(scene, now) &&
+      (still_fails || gauge.is_harmful() || is_other_end_unaware(scene, now))) {
+    advice_.remedy = Remedy::kLastResort;
+    last_resort_changed_ = now;
+  }
+}
+
+// A link that shrinks is often graded for a moment, while its rate is sought.
+bool LinkTrial::is_mended(const Scene& scene, Instant now) const {
+  const bool was_moments_grade = absence_.had_shrunk && last_graded_ < std::min(now, absence_.since + 3s);
+  return (absence_.was_harmful || !was_graded(now) || was_moments_grade) && !scene.meter.gauge.is_harmful() &&
+         !scene.meter.shrink.is_left() && !kin_.has_bequest() && !scene.is_held_down &&
+         now >= absence_.since + kSettling - kShortestReadingInterval;
+}
+
+void LinkTrial::consider_returning(const Scene& scene, const Rise& rise, Instant now) {
+  const LossGauge& gauge = scene.meter.gauge;
+  const Carriage& own = gauge.present();
+  const Carriage& before = absence_.before;
+  turns_.note(rise.lost, now);
+  absence_.rise_since = rise.culprit ? std::min(absence_.rise_since, now) : kNever;
+  const Duration age = now - absence_.since;
+  if (!rise.culprit || age < kGlanceTime || before.offered() <= kLeastTraffic / 2) return;
+
+  double spared = before.lost - own.lost;
+  unspared_.clear();
+  for (const auto& [link, lost] : absence_.lost_in_series)
+    spared += lost - (unspared_[link] = scene.board.fact_of(link).lost);
+  // Prices fill it as it is.
+  if (scene.meter.shrink.is_left() && own.delivered > kFallenShare * before.delivered) return;
+  // The less worse it is, the longer others get to leave in their turn.
+  const bool undoes = turns_.is_trial() && age < kTimeForPrices && rise.lost < 2 * before.offered() &&
+                      rise.lost > (1 + kMargin) * std::max(spared, 0.0) &&
+                      (rise.lost - spared) * std::min(age, kTrialTime) > spared * kGlanceTime;
+  bool is_to_share = false;
+  if (!undoes) {
+    const Duration lasted = now - absence_.rise_since;
+    if (lasted < kBurst) return;
+    // It has no more traffic now than its heirs are offered, whatever it had when it left.
+    const double traffic = own.offered() + rise.offered;
+    const double feared =
+        own.delivered > kMargin * before.delivered
+            ? spared
+            : std::min(spared, std::max(traffic - before.delivered, gauge.harm() * traffic));
+    is_to_share = !gauge.is_harmful() && scene.map.edge() != kNoEdge &&
+                  would_draw_steered_traffic(scene.map.graph, scene.map.edge(), scene.map.cost);
+    double risk = feared - rise.lost;
+    if (is_to_share) {
+      const bool is_first = now >= next_sharing_ && lasted >= kLasting;
+      risk = is_first ? 0 : std::max(risk, kMargin * rise.lost) * (kTimeForPrices / kSettling);
+    }
+    // TCP loses little, so a trial would only slow it down.
+    if ((absence_.had_transfers && risk > 0) || !turns_.has_turn(scene.map.link, risk, now)) return;
+  }
+  need_ = {.culprit = *rise.culprit,
+           .lost_there = scene.board.fact_of(*rise.culprit).lost,
+           .lost_by_leaving = rise.lost,
+           .most_offered = std::max(rise.lost, age < 2 * kTrialTime ? before.offered() : 0),
+           .doubts_room = undoes && absence_.saw_room,
+           .is_to_share = is_to_share};
+  scene.meter.shrink.come_back();
+  advice_ = {};
+  turns_.note_switch(!undoes, now);
+}
+
+}  // namespace plantain

@@ -1,0 +1,94 @@
+// Decides whether one direction of a faulty link is costed out (rule B7). While traffic that the choice can
+// affect is being lost, it tries the other choice now and then, and keeps the one that loses less. Nothing is
+// foreseen: the map only says whose loss may be its doing.
+#pragma once
+
+#include "core/balance/link_kin.hpp"
+#include "core/balance/link_meter.hpp"
+#include "core/balance/loss_board.hpp"
+#include "core/balance/trial_turns.hpp"
+
+namespace plantain {
+
+class LinkTrial {
+ public:
+  struct Scene {
+    LinkOnMap map;
+    LinkMeter& meter;
+    const LossBoard& board;
+    bool is_held_down = false;
+    bool is_held_for_failure = false;
+  };
+
+  // After each reading. While the link is out, also after each report of loss.
+  void note(const Scene& scene, Instant now);
+  // `left` are the links that have just been costed out.
+  void note_new_costs(std::span<const Address> left, bool are_of_others, Instant now);
+
+  const LinkAdvice& advice() const { return advice_; }
+  // It has cause to try leaving, even if it has not shrunk.
+  bool may_leave(Instant now) const { return kin_.has_bequest() || was_graded(now); }
+  bool may_get_bequest() const { return kin_.may_get_bequest(); }
+
+ private:
+  using Losses = absl::btree_map<Address, double>;
+
+  // The present or last one.
+  struct Absence {
+    Carriage before;
+    bool had_transfers = false;  // Then `before` counts what they held back as lost.
+    bool was_harmful = false;
+    bool had_shrunk = false;
+    bool was_steered = false;
+    bool saw_room = false;  // That is why it left.
+    Instant since{-1h};
+    Losses lost_in_series;  // Before it left.
+    Instant rise_since = kNever;
+  };
+  // Why it came back though it was not mended.
+  struct Need {
+    Address culprit;
+    double lost_there = 0;
+    double lost_by_leaving = 0;
+    double most_offered = 0;
+    bool doubts_room = false;
+    bool is_to_share = false;
+    bool has_news = false;
+    bool has_room = false;
+  };
+  // Of the loss of its heirs, the links that can have got its traffic.
+  struct Rise {
+    double lost = 0;
+    double offered = 0;
+    std::optional<Address> culprit;  // Whose loss has risen most.
+  };
+
+  bool was_graded(Instant now) const;
+  void follow_baseline(const Scene& scene, Instant now);
+  Rise rise_elsewhere(const Scene& scene, Instant now);
+
+  bool has_own_cause(const Scene& scene, Instant now);
+  void consider_leaving(const Scene& scene, Instant now);
+  bool is_return_on_trial(Instant now) const;
+  bool ends_need(const Scene& scene, double lost, Instant now);
+  void leave(const Scene& scene, Losses lost_in_series, Instant now);
+
+  bool may_be_last_resort(const Scene& scene, Instant now) const;
+  void choose_remedy(const Scene& scene, const Rise& rise, Instant now);
+  bool is_mended(const Scene& scene, Instant now) const;
+  void consider_returning(const Scene& scene, const Rise& rise, Instant now);
+
+  LinkAdvice advice_;
+  LinkKin kin_;
+  TrialTurns turns_;
+  Absence absence_;
+  std::optional<Need> need_;
+  Losses baseline_;  // What other links lose that is none of its doing.
+  Losses unspared_;  // What links in series lost while it was out.
+  Instant last_graded_{-1h};
+  Instant next_sharing_{};
+  Instant last_resort_changed_{-1h};
+  Duration last_resort_wait_{};
+};
+
+}  // namespace plantain

@@ -1,0 +1,35 @@
+// Measures what one direction of a link delivers and loses, whatever the cause (rule B7).
+#pragma once
+
+#include "core/balance/delivery_log.hpp"
+
+namespace plantain {
+
+// A flooded loss is renewed when it is off by this share of the traffic.
+inline constexpr double kLossCoarseness = 0.05;
+
+class LossGauge {
+ public:
+  // After each reading, or silence.
+  void note(const DeliveryLog& log, unsigned loss_grade);
+
+  // It loses nothing unless it has done so for a glance.
+  const Carriage& present() const { return present_; }
+  std::size_t readings_with_loss() const { return spell_; }
+  bool loses_now() const { return spell_ > 0 && calm_ == 0 && present_.lost > 0; }
+  bool is_graded() const { return harm_ > 0; }
+  // The share that repair would leave of any traffic, however little.
+  double harm() const { return harm_; }
+  bool is_harmful() const;
+  // What it delivered before its present loss. TCP offers only what it gets.
+  double former_traffic() const { return former_traffic_; }
+
+ private:
+  Carriage present_;
+  std::size_t spell_ = 0;
+  std::size_t calm_ = 0;  // Readings since the last with loss.
+  double harm_ = 0;
+  double former_traffic_ = 0;
+};
+
+}  // namespace plantain

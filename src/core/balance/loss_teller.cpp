@@ -1,0 +1,76 @@
+#include "core/balance/loss_teller.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace plantain {
+namespace {
+
+constexpr Duration kMemory = 2s;
+constexpr Duration kShortestGap = 500ms;
+constexpr Duration kRestBeforeProbe = 1s;
+constexpr std::size_t kReadingsOfATrial = 10;
+// A link that passes a probe for so much more than it delivered has grown.
+constexpr double kGrowth = 1.4;
+
+}  // namespace
+
+void LossTeller::note(const LinkMeter& meter, bool may_leave, double wanted, Instant now) {
+  const LossGauge& gauge = meter.gauge;
+  const Carriage& present = gauge.present();
+  const bool is_over = present.lost == 0;
+  if (wanted > 0 || !is_over) wanted_until_ = now + kMemory;
+  if (!is_over) {
+    const bool begins = !told_ || told_->is_over;
+    if (begins) load_before_ = loads_.front();
+    // The end of its traffic is no measure of the link.
+    if (begins || present.lost > when_full_.lost / 2) when_full_ = present;
+    last_loss_ = now;
+  }
+  when_full_.delivered = std::max(when_full_.delivered, present.delivered);
+  std::shift_left(loads_.begin(), loads_.end(), 1);
+  loads_.back() = present.offered();
+  if (now >= wanted_until_ || (!told_ && is_over)) return forget();
+
+  const double rate = when_full_.delivered;
+  const Overrun fact{
+      .is_over = is_over,
+      .delivered = static_cast<float>(is_over ? rate : present.delivered),
+      .lost = static_cast<float>(present.lost),
+      .room = static_cast<float>(std::max(rate - (is_over ? present.delivered : load_before_), 0.0)),
+      .has_shrunk = !is_over && (may_leave || meter.seems_shrunk())};
+  if (!told_ || is_outdated_by(fact, gauge, now)) {
+    told_ = fact;
+    told_at_ = now;
+  }
+
+  ProbeOrder probe;
+  const bool may_have_grown =
+      rate < kShrunkShare * meter.shrink.expected_rate() || meter.log.latest().stated_rate == 0;
+  if (fact.room < 1.1 * wanted && may_have_grown && now >= last_loss_ + kRestBeforeProbe)
+    probe = {std::max(kGrowth * rate - present.delivered, 0.0), fact.room, 320ms};
+  if (std::abs(probe.rate - probe_.rate) > 2 * kLossCoarseness * probe.rate) probe_ = probe;
+}
+
+// A trial needs every change at once.
+bool LossTeller::is_outdated_by(const Overrun& fact, const LossGauge& gauge, Instant now) const {
+  if (told_->is_over != fact.is_over || told_->has_shrunk != fact.has_shrunk) return true;
+  const double error =
+      fact.is_over ? std::abs(fact.room - told_->room) / 2 : std::abs(fact.lost - told_->lost);
+  const double offered = gauge.present().offered();
+  const bool is_urgent = (!fact.is_over && gauge.readings_with_loss() < kReadingsOfATrial) ||
+                         error > 4 * kLossCoarseness * offered;
+  return (is_urgent || now >= told_at_ + kShortestGap) &&
+         error > kLossCoarseness * std::max(offered, when_full_.delivered);
+}
+
+void LossTeller::note_probe_passed() {
+  if (!told_ || told_->is_over) forget();
+}
+
+void LossTeller::forget() {
+  told_.reset();
+  probe_ = {};
+}
+
+}  // namespace plantain

@@ -1,0 +1,38 @@
+// Decides what the network is told of one direction of a link (rule B7): its loss, and afterwards its room.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "core/balance/link_meter.hpp"
+#include "core/link/base/link_terms.hpp"
+#include "core/wire/overrun_report.hpp"
+
+namespace plantain {
+
+class LossTeller {
+ public:
+  // After each reading. `wanted` is the most that a faulty link that loses delivers, anywhere.
+  void note(const LinkMeter& meter, bool may_leave, double wanted, Instant now);
+  void note_probe_passed();
+
+  // It changes only when it is clearly out of date, and names no port.
+  const std::optional<Overrun>& told() const { return told_; }
+  // Of whether the link has grown since it lost.
+  const ProbeOrder& probe() const { return probe_; }
+
+ private:
+  bool is_outdated_by(const Overrun& fact, const LossGauge& gauge, Instant now) const;
+  void forget();
+
+  std::optional<Overrun> told_;
+  Instant told_at_{};
+  Carriage when_full_;
+  double load_before_ = 0;
+  std::array<double, 4> loads_{};  // Of the last readings.
+  Instant last_loss_{};
+  Instant wanted_until_{};
+  ProbeOrder probe_;
+};
+
+}  // namespace plantain
