@@ -1,3 +1,8 @@
-add_executable(stories EXCLUDE_FROM_ALL main.cpp ../../tests/sim/load/load_story.cpp ../../tests/sim/load/drawn_stories.cpp)
-target_include_directories(stories PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(stories PRIVATE plantain_sim)
+# The load stories, on any seeds; docs/testing.md says how to run them.
+if(BUILD_TESTING)
+  set(model ${PROJECT_SOURCE_DIR}/tests/sim/load)
+  add_executable(load_stories main.cpp kinds.cpp ${model}/load_story.cpp ${model}/drawn_stories.cpp)
+  target_include_directories(load_stories PRIVATE ${PROJECT_SOURCE_DIR}/tests ${PROJECT_SOURCE_DIR}/bench)
+  target_link_libraries(load_stories PRIVATE plantain_sim CLI11::CLI11)
+  set_target_properties(load_stories PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+endif()

@@ -1,18 +1,37 @@
 #!/usr/bin/python3
-"""Sums up what `stories` printed, a line for each file. With -v, also names the seeds with lasting loss."""
-import sys
+"""Sums up what `load_stories` printed, a line for each file."""
+import argparse
+from collections.abc import Iterable
+from pathlib import Path
 
-for path in (word for word in sys.argv[1:] if word != "-v"):
-    rows = [[float(field) for field in line.split()] for line in open(path)]
-    if not rows:
-        continue
-    _, early, lasting, late, lost, sent, settled, changes = zip(*rows)
-    over = lambda shares: sum(share > 0.001 for share in shares)
-    settled = sorted(settled)
-    print(f"{path.split('/')[-1]:28} n={len(rows)} lose 2-5s:{over(early):4} 5-10s:{over(lasting):4}"
-          f" later:{over(late):4} mean 5-10s:{100 * sum(lasting) / len(rows):6.3f}%"
-          f" lost:{int(sum(lost)):8} ({100 * sum(lost) / sum(sent):.2f}%)"
-          f" settled p90/p99:{settled[len(rows) * 9 // 10]}/{settled[len(rows) * 99 // 100]}"
-          f" changes:{sum(changes) / len(rows):.1f}")
-    if "-v" in sys.argv:
-        print(*(f"{int(row[0])}:{100 * row[2]:.1f}" for row in rows if row[2] > 0.001))
+ALLOWED_LOSS = 0.001
+
+
+def count_lossy(shares: Iterable[float]) -> int:
+    return sum(share > ALLOWED_LOSS for share in shares)
+
+
+def summary(rows: list[list[float]]) -> str:
+    _, early, lasting, later, lost, sent, settled, changes = zip(*rows)
+    times = sorted(settled)
+    return (f"n={len(rows)} lose 2-5s:{count_lossy(early):4} 5-10s:{count_lossy(lasting):4}"
+            f" later:{count_lossy(later):4} 5-10s mean:{sum(lasting) / len(rows):.3%} worst:{max(lasting):.1%}"
+            f" lost:{sum(lost):8.0f} ({sum(lost) / sum(sent):.2%})"
+            f" settled p90/p99:{times[len(rows) * 9 // 10]}/{times[len(rows) * 99 // 100]}"
+            f" changes:{sum(changes) / len(rows):.1f}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("files", type=Path, nargs="+")
+    parser.add_argument("-v", action="store_true", help="also name the seeds with lasting loss")
+    options = parser.parse_args()
+    for path in options.files:
+        rows = [[float(field) for field in line.split()] for line in path.read_text().splitlines()]
+        print(f"{path.name:20} {summary(rows) if rows else 'empty'}")
+        if options.v:
+            print(*(f"{row[0]:.0f}:{100 * row[2]:.1f}" for row in rows if row[2] > ALLOWED_LOSS))
+
+
+if __name__ == "__main__":
+    main()

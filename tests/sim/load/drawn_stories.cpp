@@ -1,6 +1,8 @@
 #include "sim/load/drawn_stories.hpp"
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 #include "lab/sim/draws.hpp"
 
@@ -14,16 +16,18 @@ constexpr double kFullest = 0.8;
 // Repair mends all of this.
 constexpr double kSlightLoss = 0.03;
 
-// Two or three ways that share no link lead from the source to an owner, in order of cost.
+// Two or three ways lead from the source to an owner, in order of cost. Only in a wide story may they share a
+// link.
 class Author {
  public:
-  explicit Author(Random& random)
-      : random_(random), traffic_(random.chance(0.1) ? between(20, 30) : between(3, 8)) {
+  Author(Random& random, bool is_wide)
+      : random_(random), is_wide_(is_wide), traffic_(random.chance(0.1) ? between(20, 30) : between(3, 8)) {
     story_.modes = {draw_mode(), draw_mode()};
     story_.demands = {{kSource, {kOwner}}};
     const double stated_share = one_of(random_, {0.0, 0.6, 1.0, 1.0});
     const std::size_t ways = 2 + random_.below(2);
     while (ways_.size() < ways) add_way(stated_share);
+    if (is_wide_ && random_.chance(0.35)) add_class();
     if (random_.chance(0.2)) {
       surge(true);
     } else {
@@ -33,6 +37,10 @@ class Author {
     }
     for (std::uint64_t left = random_.below(5); left > 0; --left) {
       wait(3s, 6s);
+      if (is_wide_ && random_.chance(0.3)) {
+        (this->*one_of(random_, {&Author::flap, &Author::flap, &Author::cut, &Author::drain}))();
+        continue;
+      }
       (this->*one_of(random_,
                      {&Author::shrink, &Author::shrink, &Author::spoil, &Author::mend, &Author::pass_surge,
                       &Author::pass_surge, &Author::overload_backwards, &Author::restart}))();
@@ -52,13 +60,15 @@ class Author {
       bool is_faulty = false;
       for (const LinkIndex link : way) {
         const Line& line = lines_[link];
-        rate = std::min(rate, line.loss > kSlightLoss ? 0 : line.mbps);
+        const bool is_out = line.is_cut || drained_ == story_.links[link].b;
+        rate = std::min(rate, line.loss > kSlightLoss || is_out ? 0 : line.mbps);
         is_lossy |= line.loss > 0;
-        is_faulty |= line.loss > 0 || (line.is_known && line.mbps < story_.links[link].mbps);
+        is_faulty |= is_out || line.loss > 0 || (line.is_known && line.mbps < story_.links[link].mbps);
       }
       if (can_be_default && fits(rate)) return true;
       can_be_default &= is_faulty;
-      shared += is_lossy ? 0 : rate;
+      const bool is_branch = std::ranges::count(branches_, way.back()) > 0;
+      shared += is_lossy || is_branch ? 0 : rate;
     }
     return story_.modes[kSource] == Mode::kMultipath && story_.demands[0].owners.size() == 1 && fits(shared);
   }
@@ -68,6 +78,7 @@ class Author {
     double mbps = 0;
     bool is_known = false;  // Its router can tell when it has shrunk.
     double loss = 0;
+    bool is_cut = false;
   };
 
   bool fits(double mbps) const { return kWireFactor * traffic_ <= kFullest * mbps; }
@@ -89,6 +100,12 @@ class Author {
       lines_.push_back({story_.links.back().mbps, story_.links.back().is_stated});
     };
     const bool has_own_owner = !ways_.empty() && random_.chance(0.15);
+    if (is_wide_ && !ways_.empty() && ways_.back().size() == 2 && random_.chance(0.5)) {
+      const LinkIndex trunk = ways_.back().front();
+      ways_.push_back({trunk});
+      branches_.push_back(story_.links.size());
+      return add_link(story_.links[trunk].b, kOwner, narrowest, cost - story_.links[trunk].cost);
+    }
     ways_.emplace_back();
     if (!has_own_owner && random_.chance(0.5)) return add_link(kSource, kOwner, narrowest, cost);
     const RouterIndex added = story_.modes.size();
@@ -127,6 +144,29 @@ class Author {
     act(LoadStory::SetRate{link, lines_[link].mbps = story_.links[link].mbps});
     act(LoadStory::SetLoss{link, lines_[link].loss = 0});
   }
+  void set_cut(LinkIndex link, bool is_cut) { act(LoadStory::SetCut{link, lines_[link].is_cut = is_cut}); }
+  void cut() { set_cut(link_to_strike(), true); }
+  void flap() {
+    const LinkIndex link = link_to_strike();
+    for (std::uint64_t left = 1 + random_.below(3); left > 0; --left) {
+      set_cut(link, true);
+      wait(100ms, 2s);
+      set_cut(link, false);
+      if (left > 1) wait(300ms, 2s);
+    }
+  }
+  // Or ends the drain.
+  void drain() {
+    if (drained_) return act(LoadStory::SetDrain{*std::exchange(drained_, std::nullopt), false});
+    const std::vector<LinkIndex>& way = pick(random_, ways_);
+    if (way.size() == 2) act(LoadStory::SetDrain{drained_.emplace(story_.links[way.front()].b)});
+  }
+  void add_class() {
+    const auto dscp = one_of<std::uint8_t>(random_, {46, 34, 4});
+    story_.demands[0].dscp = dscp;
+    story_.classes = {
+        {{dscp}, one_of(random_, {PathChoice::kShortest, PathChoice::kFastest, PathChoice::kSpread})}};
+  }
   void restart() { act(LoadStory::Restart{random_.below(story_.modes.size())}); }
 
   // The narrowest link of a way.
@@ -160,24 +200,30 @@ class Author {
   }
 
   Random& random_;
+  bool is_wide_;
   double traffic_;
   LoadStory story_;
   std::vector<std::vector<LinkIndex>> ways_;
   std::vector<Line> lines_;  // By link, as they are now.
+  std::vector<LinkIndex> branches_;  // The last links of ways that begin as another does.
+  std::optional<RouterIndex> drained_;
   Duration now_{};
 };
 
-}  // namespace
-
-LoadStory draw_story_with_room(std::uint64_t seed) {
+LoadStory draw(std::uint64_t seed, bool is_wide) {
   Random random(seed);
   for (;;) {
-    const Author author(random);
+    const Author author(random, is_wide);
     if (!author.has_room()) continue;
     LoadStory story = author.story();
     story.seed = seed;
     return story;
   }
 }
+
+}  // namespace
+
+LoadStory draw_story_with_room(std::uint64_t seed) { return draw(seed, false); }
+LoadStory draw_wide_story(std::uint64_t seed) { return draw(seed, true); }
 
 }  // namespace plantain::sim

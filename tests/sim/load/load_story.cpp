@@ -4,7 +4,12 @@
 #include <fmt/ranges.h>
 #include <netinet/in.h>
 
+#include <map>
+#include <ostream>
+
 #include "core/forward/ip_packet.hpp"
+#include "core/wire/load_report.hpp"
+#include "core/wire/overrun_report.hpp"
 #include "lab/sim/network.hpp"
 
 namespace plantain::sim {
@@ -27,11 +32,28 @@ Scenario scenario_of(const LoadStory& story, Duration duration) {
   return scenario;
 }
 
+std::string words_for_load(const AdvertContent& content) {
+  constexpr double kMbps = 1e6 / 8;
+  std::string text;
+  for (const LinkPrice& link : decode_load_report(content)) {
+    if (link.steps == 0) continue;
+    text += fmt::format(" [port {}: price {:.2f}, {}% of {:.1f}{}]", raw(link.port), link.price(),
+                        link.fullness_percent, link.rate / kMbps, link.refused_classes != 0 ? ", refuses" : "");
+  }
+  for (const Overrun& link : decode_overrun_report(content).links) {
+    text += fmt::format(" [port {}: delivers {:.2f}, {} {:.2f}{}]", raw(link.port), link.delivered / kMbps,
+                        link.is_over ? "room" : "loses", (link.is_over ? link.room : link.lost) / kMbps,
+                        link.has_shrunk ? ", faulty" : "");
+  }
+  return text;
+}
+
 class Player {
  public:
   Player(const LoadStory& story, Duration from, Duration to, std::ostream* log)
       : story_(story),
         from_(from),
+        log_(log),
         scenario_(scenario_of(story, to)),
         network_(scenario_, {}, log,
                  {[this](RouterSettings& settings) { configure(settings); },
@@ -53,13 +75,15 @@ class Player {
     }
     network_.run_until(network_.now() + kBooting);
     network_.start_traffic();
-    zero_ = network_.now();
+    zero_ = next_look_ = network_.now();
     for (const LoadStory::Step& step : story_.steps) {
       send_until(zero_ + step.at);
       std::visit([this](const auto& action) { take(action); }, step.action);
     }
     send_until(zero_ + scenario_.duration);
     network_.run_until(network_.now() + kLatest);
+    for (const TransferOutcome& each : network_.transfers().outcomes())
+      record_.transfers.push_back(each.mbps_by_second);
     return 1 - delivered_ / sent_;
   }
 
@@ -105,14 +129,28 @@ class Player {
       line({loss.link, side}).set(conditions);
     }
   }
+  void take(const LoadStory::SetCut& cut) {
+    for (const unsigned side : {0U, 1U}) {
+      LinkConditions conditions = line({cut.link, side}).conditions();
+      conditions.cut = cut.is_cut;
+      line({cut.link, side}).set(conditions);
+    }
+  }
+  void take(const LoadStory::SetDrain& drain) {
+    network_.play({.kind = drain.is_drained ? EventKind::kDrain : EventKind::kUndrain, .router = drain.router});
+  }
   void take(const LoadStory::Restart& restart) {
     network_.play({.kind = EventKind::kRestart, .router = restart.router, .disk = Disk::kEmpty});
   }
 
   void send_until(Instant end) {
-    while (senders_.first().at < end) {
-      const std::size_t demand = senders_.first().actor;
-      network_.run_until(senders_.first().at);
+    while (std::min(senders_.first().at, next_look_) < end) {
+      const auto [at, demand] = std::pair(senders_.first().at, senders_.first().actor);
+      network_.run_until(std::min(at, next_look_));
+      if (next_look_ < at) {
+        look();
+        continue;
+      }
       send(demand);
       senders_.set(demand, network_.now() + gaps_[demand]);
     }
@@ -138,20 +176,35 @@ class Player {
     sent_ += demand == 0 && network_.now() >= zero_ + from_ ? 1 : 0;
     ++record_.demands[demand][(network_.now() - zero_) / StoryRecord::kBin].sent;
     network_.fabric().offer(source, std::move(packet));
-    count_cost_changes();
   }
 
-  void count_cost_changes() {
-    const ControlPlane* control = network_.control_of(0);
-    if (control == nullptr || network_.now() < next_look_) return;
+  void look() {
     next_look_ = network_.now() + StoryRecord::kBin;
-    const EdgeCosts& costs = control->installed_graph().costs;
-    costs_.resize(costs.size(), kUnusable);
-    for (EdgeIndex edge = 0; edge < costs.size(); ++edge) {
-      if (costs[edge] >= kSuspectPenalty) continue;
-      record_.cost_changes += costs_[edge] != kUnusable && costs_[edge] != costs[edge] ? 1 : 0;
-      costs_[edge] = costs[edge];
+    const ControlPlane* control = network_.control_of(0);
+    if (control == nullptr) return;
+    const Graph& graph = control->installed_graph();
+    costs_.resize(graph.costs.size(), kUnusable);
+    for (EdgeIndex edge = 0; edge < costs_.size(); ++edge) {
+      const Cost cost = graph.costs[edge];
+      if (cost >= kSuspectPenalty) continue;
+      const Cost before = std::exchange(costs_[edge], cost);
+      if (before == kUnusable || before == cost) continue;
+      ++record_.cost_changes;
+      const Address link = graph.shape->near_end(edge);
+      write(link.router, fmt::format(" port {} costs {}{}", raw(link.port), without_penalty(cost),
+                                     is_clean(cost) ? "" : ", as a last resort"));
     }
+    if (log_ == nullptr) return;
+    control->for_each_advert([this](const Advert& advert) {
+      if (advert.key().part != kLoadPart) return;
+      const std::string text = words_for_load(advert.content());
+      if (std::exchange(logged_[advert.key().origin], text) != text) write(advert.key().origin, text);
+    });
+  }
+
+  void write(RouterId router, std::string_view text) {
+    if (log_ != nullptr)
+      *log_ << fmt::format("{:10.6f} r{}:{}\n", to_seconds(network_.now() - zero_), router_index(router), text);
   }
 
   bool receive(ByteView packet) {
@@ -166,6 +219,7 @@ class Player {
 
   const LoadStory& story_;
   Duration from_;
+  std::ostream* log_;
   std::uint8_t tables_ = 0;
   Scenario scenario_;
   Network network_;
@@ -174,6 +228,7 @@ class Player {
   StoryRecord record_;
   std::vector<Cost> costs_;
   Instant next_look_{};
+  std::map<RouterId, std::string> logged_;
   Random ports_{story_.seed};
   Instant zero_{};
   double sent_ = 0;
@@ -188,6 +243,12 @@ std::string words_for(const LoadStory::SetRate& rate) {
 }
 std::string words_for(const LoadStory::SetLoss& loss) {
   return fmt::format("link {} loses {}", loss.link, loss.share);
+}
+std::string words_for(const LoadStory::SetCut& cut) {
+  return fmt::format("link {} is {}", cut.link, cut.is_cut ? "cut" : "joined");
+}
+std::string words_for(const LoadStory::SetDrain& drain) {
+  return fmt::format("r{} is {}", drain.router, drain.is_drained ? "drained" : "undrained");
 }
 std::string words_for(const LoadStory::Restart& restart) {
   return fmt::format("r{} restarts", restart.router);
@@ -214,8 +275,12 @@ std::string to_string(const LoadStory& story) {
     text += fmt::format("\n  link r{}-r{}: {:.2f} Mbit/s{}, cost {}, {} ms", link.a, link.b, link.mbps,
                         link.is_stated ? " stated" : "", link.cost, link.delay / 1ms);
   }
-  for (const LoadStory::Demand& demand : story.demands)
-    text += fmt::format("\n  demand from r{} to r{}", demand.source, fmt::join(demand.owners, " or r"));
+  for (const LoadStory::Demand& demand : story.demands) {
+    text += fmt::format("\n  demand from r{} to r{}, DSCP {}", demand.source, fmt::join(demand.owners, " or r"),
+                        demand.dscp);
+  }
+  for (const ClassSettings& each : story.classes)
+    text += fmt::format("\n  class {}: {}", each.dscps.front(), kPathChoiceWords[raw(each.paths)]);
   for (const Transfer& transfer : story.transfers) {
     text += fmt::format("\n  TCP from r{} to r{}, from {:.1f} to {:.1f} s", transfer.pair.source,
                         transfer.pair.destination, to_seconds(transfer.from), to_seconds(transfer.to));

@@ -44,12 +44,21 @@ struct LoadStory {
     LinkIndex link = 0;
     double share = 0;
   };
+  // Silently, both ways.
+  struct SetCut {
+    LinkIndex link = 0;
+    bool is_cut = true;
+  };
+  struct SetDrain {
+    RouterIndex router = 0;
+    bool is_drained = true;
+  };
   struct Restart {
     RouterIndex router = 0;
   };
   struct Step {
     Duration at{};
-    std::variant<Offer, SetRate, SetLoss, Restart> action;
+    std::variant<Offer, SetRate, SetLoss, SetCut, SetDrain, Restart> action;
   };
 
   std::uint64_t seed = 1;
@@ -78,8 +87,10 @@ struct StoryRecord {
   };
 
   std::vector<std::vector<Bin>> demands;
+  std::vector<std::vector<double>> transfers;  // What each delivered, in Mbit/s by second.
   int cost_changes = 0;  // That router 0 has installed, of links that stayed up.
 };
+// The log has the changes of status, and the costs, prices and losses that router 0 hears of.
 StoryRecord record_of(const LoadStory& story, Duration after_last_step, std::ostream* log = nullptr);
 
 std::string to_string(const LoadStory& story);
