@@ -53,11 +53,12 @@ LoadStory draw(std::string_view kind, std::uint64_t seed) {
 void judge_as_first_demand(StoryRecord& record, const Transfer& transfer, double mbps) {
   const std::vector<double>& got = record.transfers.back();
   std::vector<StoryRecord::Bin>& bins = record.demands[0];
+  const double owed = kOwedToTransfers * mbps;
   const double packets = kPacketsPerMegabit * to_seconds(StoryRecord::kBin);
   for (std::size_t bin = (transfer.from + 1s) / StoryRecord::kBin; bin < bins.size(); ++bin) {
     const std::size_t second = bin * StoryRecord::kBin / 1s;
     if (second >= got.size() || 1s * (second + 1) > transfer.to) break;
-    bins[bin] = {packets * kOwedToTransfers * mbps, packets * std::min(got[second], kOwedToTransfers * mbps)};
+    bins[bin] = {packets * owed, packets * std::min(got[second], owed)};
   }
 }
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <random>
 
+#include "core/link/queue/light_flows.hpp"
+
 namespace plantain {
 namespace {
 
@@ -18,11 +20,12 @@ class GuardedQueue {
       pie_.update(queued_, kPacket * 1000, now_);
       for (due_ += load; due_ >= 1; --due_) {
         const bool is_light = static_cast<int>(random_() % 10) < light_in_ten;
-        const bool drops = pie_.judge(queued_, false, is_light) == QueueVerdict::kDrop;
+        const bool drops = pie_.judge(queued_, false, is_light && share_.fits(kPacket, sent_)) == QueueVerdict::kDrop;
         light_dropped += drops && is_light ? 1 : 0;
         dropped += drops ? 1 : 0;
         queued_ += drops ? 0 : kPacket;
       }
+      sent_ += std::min(queued_, kPacket);
       queued_ -= std::min(queued_, kPacket);
     }
     return dropped;
@@ -34,6 +37,8 @@ class GuardedQueue {
   static constexpr std::size_t kPacket = 1000;
 
   Pie pie_;
+  LightShare share_;
+  std::uint64_t sent_ = 0;
   Instant now_{1h};
   std::size_t queued_ = 0;
   double due_ = 0;

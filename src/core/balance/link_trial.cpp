@@ -22,6 +22,7 @@ constexpr Duration kTrialTime = 2s;
 constexpr Duration kTimeForPrices = 2500ms;
 // An idle link's slight grade comes and goes, and a full one is graded slowly.
 constexpr Duration kGradeMemory = 30s;
+constexpr Duration kRelapseWithin = 10s;
 // A slight grade is no cause until so many seconds of its traffic have been lost.
 constexpr double kSlightSpell = 0.15;
 // Rates that differ by less may be the same.
@@ -50,12 +51,12 @@ void LinkTrial::note(const Scene& scene, Instant now) {
   if (advice_.remedy == Remedy::kNone) return consider_leaving(scene, now);
 
   absence_.was_harmful |= meter.gauge.is_harmful();
-  absence_.had_shrunk |= meter.shrink.falls_short();
   if (meter.shrink.falls_short()) meter.shrink.leave(meter.log, now);
   const Rise rise = rise_elsewhere(scene, now);
   choose_remedy(scene, rise, now);
   if (!is_mended(scene, now)) return consider_returning(scene, rise, now);
   advice_ = {};
+  mended_ = now;
   if (absence_.was_harmful) last_graded_ = Instant{-1h};
 }
 
@@ -65,6 +66,11 @@ void LinkTrial::note_new_costs(std::span<const Address> left, bool are_of_others
 }
 
 bool LinkTrial::was_graded(Instant now) const { return now < last_graded_ + kGradeMemory; }
+
+// TCP loses a little on any link, so only a present grade may be blamed for that.
+bool LinkTrial::is_suspected(const LossGauge& gauge, const Carriage& loss, Instant now) const {
+  return loss.is_responsive() ? gauge.is_graded() : was_graded(now);
+}
 
 // A loss that has only just begun may be the doing of the link's other end, or of a link that left before it.
 void LinkTrial::follow_baseline(const Scene& scene, Instant now) {
@@ -120,7 +126,7 @@ bool LinkTrial::has_own_cause(const Scene& scene, Instant now) {
   if (scene.meter.shrink.falls_short() && (own.lost > 2 * own.delivered || !awaits_prices())) return true;
   if (!gauge.loses_now() || readings < kReadingsToLeave) return false;
   if (kin_.has_bequest() && !own.is_responsive() && readings > kReadingsToLeave) return true;
-  return was_graded(now) && (need_ || turns_.endured() > kSlightSpell * own.offered()) && !awaits_prices();
+  return is_suspected(gauge, own, now) && (need_ || turns_.endured() > kSlightSpell * own.offered()) && !awaits_prices();
 }
 
 void LinkTrial::consider_leaving(const Scene& scene, Instant now) {
@@ -136,7 +142,7 @@ void LinkTrial::consider_leaving(const Scene& scene, Instant now) {
   Losses in_series;
   for (const auto& [link, entry] : scene.board.links()) {
     const Overrun& fact = entry.fact;
-    if (!was_graded(now) || own.delivered <= kLeastTraffic || fact.lost <= kLossCoarseness * fact.delivered ||
+    if (!is_suspected(scene.meter.gauge, {fact.delivered, fact.lost}, now) || own.delivered <= kLeastTraffic || fact.lost <= kLossCoarseness * fact.delivered ||
         !kin_.is_in_series(scene.map, link))
       continue;
     in_series[link] = fact.lost;
@@ -211,12 +217,12 @@ void LinkTrial::leave(const Scene& scene, Losses lost_in_series, Instant now) {
       .before = before,
       .had_transfers = had_transfers,
       .was_harmful = gauge.is_harmful(),
-      .had_shrunk = shrink.falls_short() || (seems_shrunk && before.delivered < shrink.expected_rate() / 2),
       .was_steered = kin_.is_steered(scene.map),
       .saw_room = need_ && need_->has_room,
       .since = now,
       .lost_in_series = std::move(lost_in_series)};
   if (shrink.falls_short() || seems_shrunk) shrink.leave(scene.meter.log, now);
+  if (!need_) proof_ = now < mended_ + kRelapseWithin ? std::min(4 * proof_, kGradeMemory) : kSettling;
   need_.reset();
   advice_ = {Remedy::kDearer};
   choose_remedy(scene, {}, now);
@@ -254,10 +260,11 @@ void LinkTrial::choose_remedy(const Scene& scene, const Rise& rise, Instant now)
   }
 }
 
-// A link that shrinks is often graded for a moment, while its rate is sought.
+// Polls find a slight loss slowly, so a link that has soon lost again must show no grade for longer.
 bool LinkTrial::is_mended(const Scene& scene, Instant now) const {
-  const bool was_moments_grade = absence_.had_shrunk && last_graded_ < std::min(now, absence_.since + 3s);
-  return (absence_.was_harmful || !was_graded(now) || was_moments_grade) && !scene.meter.gauge.is_harmful() &&
+  const bool is_clean =
+      absence_.was_harmful || !was_graded(now) || now > std::max(last_graded_, absence_.since) + proof_;
+  return is_clean && !scene.meter.gauge.is_harmful() &&
          !scene.meter.shrink.is_left() && !kin_.has_bequest() && !scene.is_held_down &&
          now >= absence_.since + kSettling - kShortestReadingInterval;
 }

@@ -38,7 +38,6 @@ class LinkTrial {
     Carriage before;
     bool had_transfers = false;  // Then `before` counts what they held back as lost.
     bool was_harmful = false;
-    bool had_shrunk = false;
     bool was_steered = false;
     bool saw_room = false;  // That is why it left.
     Instant since{-1h};
@@ -64,6 +63,7 @@ class LinkTrial {
   };
 
   bool was_graded(Instant now) const;
+  bool is_suspected(const LossGauge& gauge, const Carriage& loss, Instant now) const;
   void follow_baseline(const Scene& scene, Instant now);
   Rise rise_elsewhere(const Scene& scene, Instant now);
 
@@ -86,6 +86,8 @@ class LinkTrial {
   Losses baseline_;  // What other links lose that is none of its doing.
   Losses unspared_;  // What links in series lost while it was out.
   Instant last_graded_{-1h};
+  Instant mended_{-1h};
+  Duration proof_{};  // For so long it must have no grade, to count as mended.
   Instant next_sharing_{};
   Instant last_resort_changed_{-1h};
   Duration last_resort_wait_{};

@@ -35,7 +35,7 @@ class Author {
       // It has seen the first way carry all of it.
       for (const LinkIndex link : ways_[0]) lines_[link].is_known |= story_.modes[kSource] == Mode::kLegacy;
     }
-    for (std::uint64_t left = random_.below(5); left > 0; --left) {
+    for (std::uint64_t left = random_.below(5) + (is_wide_ ? 2 : 0); left > 0; --left) {
       wait(3s, 6s);
       if (is_wide_ && random_.chance(0.3)) {
         (this->*one_of(random_, {&Author::flap, &Author::flap, &Author::cut, &Author::drain}))();

@@ -2,9 +2,17 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace plantain {
+
+bool LightShare::fits(std::size_t packet_bytes, std::uint64_t bytes_sent) {
+  constexpr double kLargestShare = 0.75;
+  const double earned = kLargestShare * static_cast<double>(bytes_sent - std::exchange(bytes_sent_, bytes_sent));
+  credit_ = std::clamp(credit_ + earned - static_cast<double>(packet_bytes), -kMostCredit, kMostCredit);
+  return credit_ >= 0;
+}
 
 bool LightFlows::include(ByteView packet, Duration wait, Instant now) {
   constexpr std::size_t kPlaces = 1024;

@@ -5,9 +5,23 @@
 #include <vector>
 
 #include "common/base/time.hpp"
+#include "core/link/base/link_constants.hpp"
 #include "core/wire/ip_version.hpp"
 
 namespace plantain {
+
+// Whether light flows leave heavy ones a fair part of what a queue sends. If not, they are the overload.
+class LightShare {
+ public:
+  // For each packet of a light flow. `bytes_sent` is the queue's, since any time.
+  bool fits(std::size_t packet_bytes, std::uint64_t bytes_sent);
+
+ private:
+  static constexpr double kMostCredit = 16 * kUsualDatagram;
+
+  std::uint64_t bytes_sent_ = 0;
+  double credit_ = kMostCredit;
+};
 
 class LightFlows {
  public:

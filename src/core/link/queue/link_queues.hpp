@@ -23,12 +23,14 @@ struct ClassQueue {
   Pacer own_line;  // For a class that the underlay limits apart.
   double own_pace = kUnpaced;
   bool is_guarded = false;  // A packet must be judged before it joins.
-  bool is_overfull = false;
+  bool is_overfull = false;  // It takes only light flows' packets,
+  bool is_closed = false;    // or none.
   std::uint64_t bytes_refused = 0;
   double refused_lately = 0;        // Of those, in about the last kRefusalSpan.
   Pie pie;                          // Of this class in all workers,
   std::size_t bytes_elsewhere = 0;  // so it counts the others' queues too.
   LightFlows light_flows;           // While it is guarded.
+  LightShare light_share;
   Turn poll_turn;
   std::uint32_t size_findings = 0;  // Those of the link that it has heeded.
 };

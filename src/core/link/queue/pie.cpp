@@ -51,7 +51,7 @@ void Pie::update(std::size_t queued_bytes, double rate, Instant now) {
   lately_ = passed > kLongestBurst
                 ? Lately{}
                 : Lately{lately_.seconds * kept + seconds, lately_.growth * kept + delay - last_delay,
-                         lately_.judged * kept, lately_.dropped * kept, lately_.heavy * kept};
+                         lately_.judged * kept, lately_.dropped * kept};
 
   // What a flood needed says nothing of the traffic that is left when it has gone elsewhere.
   if (probability_ > kMostMarked && drains_unaided()) probability_ = 0;
@@ -69,21 +69,15 @@ QueueVerdict Pie::judge(std::size_t queued_bytes, bool is_ecn_capable, bool is_o
   QueueVerdict verdict = draw(bytes, is_ecn_capable);
   if (verdict == QueueVerdict::kDrop && drains_unaided() && bytes <= kLimitInTargets * target_bytes_)
     verdict = is_ecn_capable ? QueueVerdict::kMark : QueueVerdict::kQueue;
-  // A flood heeds no drop, and a longer queue would only slow the search for the link's rate.
-  const bool is_flood = lately_.dropped > lately_.judged / 2;
-  // A few heavy flows among many light ones would lose everything in their place.
-  const bool may_spare = !is_flood && lately_.heavy > lately_.judged / 2;
-  if (is_short(bytes) || !may_spare) drops_owed_ = 0;
-  if (is_of_light_flow && may_spare && verdict == QueueVerdict::kDrop &&
-      drops_owed_ < std::min(kMostOwed, target_bytes_ / 2 / kUsualDatagram)) {
-    ++drops_owed_;
+  if (is_short(bytes)) drops_owed_ = 0;
+  if (is_of_light_flow && verdict == QueueVerdict::kDrop) {
+    drops_owed_ += drops_owed_ < std::min(kMostOwed, target_bytes_ / 2 / kUsualDatagram) ? 1 : 0;
     verdict = QueueVerdict::kQueue;
   } else if (!is_of_light_flow && verdict == QueueVerdict::kQueue && drops_owed_ > 0 && !drains_unaided()) {
     --drops_owed_;
     verdict = is_ecn_capable ? QueueVerdict::kMark : QueueVerdict::kDrop;
   }
   ++lately_.judged;
-  lately_.heavy += is_of_light_flow ? 0 : 1;
   lately_.dropped += verdict == QueueVerdict::kDrop ? 1 : 0;
   return verdict;
 }

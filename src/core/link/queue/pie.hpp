@@ -20,7 +20,7 @@ class Pie {
   // `rate` is the queue's, or infinite while the link has room (see LinkBacklog).
   void update(std::size_t queued_bytes, double rate, Instant now);
   bool is_active() const { return probability_ > 0; }
-  // While it is active.
+  // While it is active. A light flow's packet is never dropped, so say so only of those that fit (LightShare).
   QueueVerdict judge(std::size_t queued_bytes, bool is_ecn_capable, bool is_of_light_flow = false);
 
  private:
@@ -43,7 +43,6 @@ class Pie {
     double growth = 0;  // Of the delay.
     double judged = 0;
     double dropped = 0;
-    double heavy = 0;  // Packets of no light flow.
   } lately_;
 };
 
