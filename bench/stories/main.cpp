@@ -78,7 +78,7 @@ std::string line_for(std::string_view kind, std::uint64_t seed, Duration after, 
     settled -= StoryRecord::kBin;
   for (Duration at{}; log != nullptr && at < last + after; at += 500ms)
     *log << fmt::format("LOST {:.1f} s: {:.0f}\n", to_seconds(at), tally.lost(at, at + 500ms));
-  return fmt::format("{} {:.5f} {:.5f} {:.5f} {:.0f} {:.0f} {:.1f} {}\n", story.seed,
+  return fmt::format("{} {:.5f} {:.5f} {:.5f} {:.0f} {:.0f} {:.1f} {}\n", seed,
                      tally.share(last + 2s, last + 5s), tally.share(last + 5s, last + 10s),
                      tally.share(last + 10s, last + after), tally.lost(0s, last + after),
                      tally.between(0s, last + after).sent, to_seconds(settled - last), record.cost_changes);

@@ -258,8 +258,18 @@ TEST_F(Triangle, RouterBackFromLongPauseResyncs) {
   EXPECT_TRUE(net.databases_agree());
 }
 
-TEST_F(Triangle, TwoPercentLossIsCostedOutUntilItEnds) {
+// Repair hides all of it.
+TEST_F(Triangle, TwoPercentLossIsShownUntilItEndsAndMovesNoRoute) {
   lose_from_0_to_1([&](const Flight&) { return net.chance(0.02); });
+  const auto is_shown = [&] { return net[0].status(1) == LinkStatus::kLossy; };
+  EXPECT_LT(net.run_until(is_shown, 10s), 2s);
+  EXPECT_EQ(net.run_until([&] { return !is_shown() || net[0].route_to(1) != 1; }, 60s), 60s);
+  repair();
+  EXPECT_LT(net.run_until([&] { return !is_shown(); }, 10s), 3s);
+}
+
+TEST_F(Triangle, HarmfulLossIsCostedOutUntilItEnds) {
+  lose_from_0_to_1([&](const Flight&) { return net.chance(0.2); });
   EXPECT_LT(until_route_is(2), 2s);
   EXPECT_EQ(net.run_until([&] { return net[0].route_to(1) != 2; }, 60s), 60s);
   repair();

@@ -66,14 +66,13 @@ TEST(StarvedRouter, IsLeftWithinTwoSecondsOfTheFirstLossAndForAsLongAsItStarves)
   }
 }
 
-// Its probes ask for a little less than the traffic, and pass though they fall a little behind.
-TEST(StarvedRouter, StillGetsItsTrafficBackIfItFallsOnlyALittleShort) {
+TEST(StarvedRouter, StaysLeftThoughItFallsOnlyALittleShort) {
   LinkToAStarvedRouter link(1, 1.2 * kReadable);
   link.run_for(3s);
   ASSERT_TRUE(link.is_left());
   const std::uint64_t shed = link.shed();
   link.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(link.shed(), shed), "shed");
+  EXPECT_EQ(link.shed(), shed);
 }
 
 // It cannot tell that from a host on which all routers are starved.

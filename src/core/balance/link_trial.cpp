@@ -36,7 +36,7 @@ constexpr double kAllowedLoss = 1e-3;
 bool is_other_end_unaware(const LinkTrial::Scene& scene, Instant now) {
   const auto back = scene.board.links().find(scene.map.far_end);
   if (!scene.meter.gauge.is_graded() || back == scene.board.links().end()) return false;
-  const auto& [fact, since] = back->second;
+  const auto& [fact, since, ended] = back->second;
   return !fact.has_shrunk && now - kLasting > since && !Carriage{fact.delivered, fact.lost}.is_responsive();
 }
 
@@ -101,9 +101,11 @@ LinkTrial::Rise LinkTrial::rise_elsewhere(const Scene& scene, Instant now) {
     if (found != baseline_.end() && now > absence_.since + kTrialTime && more > 2 * absence_.before.offered())
       continue;
     // TCP loses little wherever it is, and shows a smaller way only by sending less.
+    if (absence_.had_transfers && Carriage{fact.delivered, fact.lost}.is_responsive()) more = 0;
     if (absence_.had_transfers && former == 0 && entry.since < absence_.since + kTrialTime)
       more = std::max(more, absence_.before.offered() - fact.delivered);
-    if (!kin_.is_heir(scene.map, link, advice_.remedy != Remedy::kDearer)) continue;
+    if (more <= 0 || !kin_.is_heir(scene.map, link, advice_.remedy != Remedy::kDearer)) continue;
+    rise.taken = std::max<double>(rise.taken, fact.room);
     rise.lost += more;
     rise.offered += fact.delivered + more;
     if (more > most) rise.culprit = link;
@@ -118,11 +120,11 @@ bool LinkTrial::has_own_cause(const Scene& scene, Instant now) {
   const Carriage& own = gauge.present();
   const std::size_t readings = gauge.readings_with_loss();
   // The map may mislead, so they get half the time unless they have begun to help.
-  const bool has_fallen = own.offered() < (1 - kMargin) * gauge.former_traffic();
+  const bool has_fallen = own.offered() < (1 - kMargin) * gauge.former_traffic() || gauge.has_eased();
   const auto awaits_prices = [&] {
-    return readings < kReadingsToPrice / (has_fallen ? 1 : 2) && kin_.is_steered(scene.map);
+    return (readings < kReadingsToPrice / (has_fallen ? 1 : 2) || gauge.is_relieved()) && kin_.is_steered(scene.map);
   };
-  if (gauge.is_harmful() || (is_other_end_unaware(scene, now) && may_be_last_resort(scene, now))) return true;
+  if (gauge.is_harmful() || (is_other_end_unaware(scene, now) && may_be_last_resort(now))) return true;
   if (scene.meter.shrink.falls_short() && (own.lost > 2 * own.delivered || !awaits_prices())) return true;
   if (!gauge.loses_now() || readings < kReadingsToLeave) return false;
   if (kin_.has_bequest() && !own.is_responsive() && readings > kReadingsToLeave) return true;
@@ -142,13 +144,13 @@ void LinkTrial::consider_leaving(const Scene& scene, Instant now) {
   Losses in_series;
   for (const auto& [link, entry] : scene.board.links()) {
     const Overrun& fact = entry.fact;
-    if (!is_suspected(scene.meter.gauge, {fact.delivered, fact.lost}, now) || own.delivered <= kLeastTraffic || fact.lost <= kLossCoarseness * fact.delivered ||
+    if (!is_suspected(scene.meter.gauge, {fact.delivered, fact.lost}, now) || own.delivered <= kLeastTraffic || fact.lost <= kAllowedLoss * fact.delivered ||
         !kin_.is_in_series(scene.map, link))
       continue;
     in_series[link] = fact.lost;
     const bool was_tried = entry.since < turns_.switched() && now < turns_.switched() + kLongestWait;
     const double at_stake = fact.lost - (was_tried && unspared_.contains(link) ? unspared_[link] : 0);
-    if (at_stake < kLossCoarseness * (fact.delivered + fact.lost)) continue;
+    if (was_tried && at_stake < kLossCoarseness * (fact.delivered + fact.lost)) continue;
     lost += at_stake;
     has_cause |= now - (fact.has_shrunk ? kTrialTime : kLasting) > entry.since;
   }
@@ -180,7 +182,7 @@ bool LinkTrial::ends_need(const Scene& scene, double lost, Instant now) {
     return lost > 0 || !need_->is_to_share;
   }
   // Figures are withdrawn when a probe passes, and by a router of 0.10.0 that nobody awaits.
-  need_->has_news |= culprit.delivered == 0;
+  need_->has_news |= culprit.delivered == 0 || (culprit.has_shrunk && !need_->was_culprit_faulty);
   const auto has_turn = [&](double risk) { return turns_.has_turn(scene.map.link, risk, now); };
   if (lost == 0) return need_->has_news && has_turn(0);
 
@@ -229,31 +231,23 @@ void LinkTrial::leave(const Scene& scene, Losses lost_in_series, Instant now) {
   turns_.note_switch(!undoes, now);
 }
 
-bool LinkTrial::may_be_last_resort(const Scene& scene, Instant now) const {
-  const LossGauge& gauge = scene.meter.gauge;
-  const bool harms =
-      gauge.is_harmful() && gauge.present().delivered > kLeastTraffic && now > turns_.switched() + kSettling;
-  return last_resort_wait_ == 0s || now >= last_resort_changed_ + (harms ? last_resort_wait_ : kLongestWait);
-}
-
 // A last resort also moves explicit paths, and the other direction. It is one only while that harms nobody.
 void LinkTrial::choose_remedy(const Scene& scene, const Rise& rise, Instant now) {
   if (advice_.remedy == Remedy::kLastResort && rise.culprit) {
     advice_.remedy = Remedy::kDearer;
     const bool has_failed = now < std::exchange(last_resort_changed_, now) + kTrialTime;
-    last_resort_wait_ = std::clamp(has_failed ? 2 * last_resort_wait_ : 0s, kTrialTime, kLongestWait);
+    last_resort_wait_ = std::clamp(has_failed ? 4 * last_resort_wait_ : 0s, kTrialTime, kLongestWait);
   }
   // Later traffic may have come because the way round is full. Prices get time for that.
   const LossGauge& gauge = scene.meter.gauge;
   const Duration age = now - absence_.since;
   const bool has_collapsed = gauge.present().delivered < absence_.before.delivered / 2;
-  const bool have_prices_acted = gauge.present().offered() < absence_.before.offered() / 2;
   const bool has_lasted =
-      (age < kLasting && (!absence_.was_steered || have_prices_acted)) ||
+      (age < kLasting && !absence_.was_steered) ||
       gauge.readings_with_loss() >= (has_collapsed ? kReadingsToCollapse : kReadingsToPrice);
   const bool still_fails =
       gauge.loses_now() && !gauge.present().is_responsive() && age >= kSettling / 2 && has_lasted;
-  if (advice_.remedy == Remedy::kDearer && !rise.culprit && may_be_last_resort(scene, now) &&
+  if (advice_.remedy == Remedy::kDearer && !rise.culprit && may_be_last_resort(now) &&
       (still_fails || gauge.is_harmful() || is_other_end_unaware(scene, now))) {
     advice_.remedy = Remedy::kLastResort;
     last_resort_changed_ = now;
@@ -264,7 +258,7 @@ void LinkTrial::choose_remedy(const Scene& scene, const Rise& rise, Instant now)
 bool LinkTrial::is_mended(const Scene& scene, Instant now) const {
   const bool is_clean =
       absence_.was_harmful || !was_graded(now) || now > std::max(last_graded_, absence_.since) + proof_;
-  return is_clean && !scene.meter.gauge.is_harmful() &&
+  return is_clean && !scene.meter.gauge.is_graded() &&
          !scene.meter.shrink.is_left() && !kin_.has_bequest() && !scene.is_held_down &&
          now >= absence_.since + kSettling - kShortestReadingInterval;
 }
@@ -274,10 +268,14 @@ void LinkTrial::consider_returning(const Scene& scene, const Rise& rise, Instant
   const Carriage& own = gauge.present();
   const Carriage& before = absence_.before;
   turns_.note(rise.lost, now);
-  absence_.rise_since = rise.culprit ? std::min(absence_.rise_since, now) : kNever;
+  if (rise.culprit) absence_.last_rise = now;
+  if (!rise.culprit && now > absence_.last_rise + (X(4) ? kLongestLull : -1ns)) absence_.rise_since = kNever;
+  if (rise.culprit) absence_.rise_since = std::min(absence_.rise_since, now);
   const Duration age = now - absence_.since;
   if (!rise.culprit || age < kGlanceTime || before.offered() <= kLeastTraffic / 2) return;
 
+  // Traffic that has filled far more room than it seemed to need had been holding back.
+  if (age < kTimeForPrices && rise.taken > 2 * before.offered()) absence_.before.lost = rise.taken - before.delivered;
   double spared = before.lost - own.lost;
   unspared_.clear();
   for (const auto& [link, lost] : absence_.lost_in_series)
@@ -313,7 +311,8 @@ void LinkTrial::consider_returning(const Scene& scene, const Rise& rise, Instant
            .lost_by_leaving = rise.lost,
            .most_offered = std::max(rise.lost, age < 2 * kTrialTime ? before.offered() : 0),
            .doubts_room = undoes && absence_.saw_room,
-           .is_to_share = is_to_share};
+           .is_to_share = is_to_share,
+           .was_culprit_faulty = scene.board.fact_of(*rise.culprit).has_shrunk};
   scene.meter.shrink.come_back();
   advice_ = {};
   turns_.note_switch(!undoes, now);

@@ -43,6 +43,7 @@ class LinkTrial {
     Instant since{-1h};
     Losses lost_in_series;  // Before it left.
     Instant rise_since = kNever;
+    Instant last_rise{};
   };
   // Why it came back though it was not mended.
   struct Need {
@@ -52,6 +53,7 @@ class LinkTrial {
     double most_offered = 0;
     bool doubts_room = false;
     bool is_to_share = false;
+    bool was_culprit_faulty = false;
     bool has_news = false;
     bool has_room = false;
   };
@@ -59,6 +61,7 @@ class LinkTrial {
   struct Rise {
     double lost = 0;
     double offered = 0;
+    double taken = 0;  // The most by which one delivers more than before.
     std::optional<Address> culprit;  // Whose loss has risen most.
   };
 
@@ -73,7 +76,7 @@ class LinkTrial {
   bool ends_need(const Scene& scene, double lost, Instant now);
   void leave(const Scene& scene, Losses lost_in_series, Instant now);
 
-  bool may_be_last_resort(const Scene& scene, Instant now) const;
+  bool may_be_last_resort(Instant now) const { return now >= last_resort_changed_ + last_resort_wait_; }
   void choose_remedy(const Scene& scene, const Rise& rise, Instant now);
   bool is_mended(const Scene& scene, Instant now) const;
   void consider_returning(const Scene& scene, const Rise& rise, Instant now);

@@ -8,11 +8,15 @@
 
 namespace plantain {
 
+// Where prices push traffic back and forth, each link loses only now and then.
+inline constexpr Duration kLongestLull = 700ms;
+
 class LossBoard {
  public:
   struct Entry {
     Overrun fact;
-    Instant since = kNever;  // While it loses.
+    Instant since = kNever;  // While it loses: when that began, across lulls.
+    Instant ended = kNever;  // Afterwards.
   };
 
   // In place of that router's last.
@@ -24,7 +28,10 @@ class LossBoard {
     for (const Overrun& link : report.links) {
       Entry& entry = links_[{origin, link.port}] = {link};
       if (link.is_over) entry.fact.lost = 0;
-      if (entry.fact.lost > 0) entry.since = std::min(old[{origin, link.port}].since, now);
+      const Entry& before = old[{origin, link.port}];
+      const bool goes_on = now - (X(2) ? kLongestLull : -1ns) <= before.ended;
+      entry.since = entry.fact.lost > 0 ? std::min(goes_on ? before.since : kNever, now) : before.since;
+      entry.ended = entry.fact.lost > 0 ? kNever : std::min(before.ended, now);
     }
     former_.erase(former_.lower_bound({origin, PortNumber::kNone}),
                   former_.upper_bound({origin, PortNumber{UINT8_MAX}}));
@@ -39,6 +46,15 @@ class LossBoard {
   FormerRates former_rates(Address link) const {
     const auto found = former_.find(link);
     return found != former_.end() ? found->second : FormerRates{};
+  }
+  // The most that a faulty link which loses delivers, other than this one.
+  double most_wanted(Address besides) const {
+    double most = 0;
+    for (const auto& [link, entry] : links_) {
+      if (entry.fact.has_shrunk && !entry.fact.is_over && link != besides)
+        most = std::max<double>(most, entry.fact.delivered);
+    }
+    return most;
   }
   const absl::btree_map<Address, Entry>& links() const { return links_; }
 

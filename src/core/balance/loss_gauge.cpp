@@ -10,6 +10,7 @@ constexpr std::size_t kGlance = DeliveryLog::kGlance;
 constexpr std::size_t kSteadySpan = 12;
 // A glance that differs from the mean by this share is no chance.
 constexpr double kChange = 0.25;
+constexpr double kEasedShare = 0.8;
 // A tenth of what promise 3 allows.
 constexpr double kSlightHarm = 1e-4;
 
@@ -42,6 +43,11 @@ void LossGauge::note(const DeliveryLog& log, unsigned loss_grade) {
   const bool goes_on =
       spell_ > 0 && calm_ <= kGlance && glance.delivered > (1 - kChange) * present_.delivered;
   spell_ = loses ? spell_ + 1 : goes_on ? spell_ : 0;
+
+  const double offered = log.offered_rate(kGlance);
+  most_offered_ = spell_ > 0 ? std::max(most_offered_, offered) : 0;
+  has_eased_ = offered < kEasedShare * most_offered_ || (has_eased_ && spell_ > 0);
+  is_relieved_ = log.offered_rate(2) <= glance.delivered;
 
   present_ = log.outcome(std::clamp(spell_, kGlance, kSteadySpan));
   // The mean is steadier, and the glance knows sooner of a change.

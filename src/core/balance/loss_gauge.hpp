@@ -17,6 +17,10 @@ class LossGauge {
   const Carriage& present() const { return present_; }
   std::size_t readings_with_loss() const { return spell_; }
   bool loses_now() const { return spell_ > 0 && calm_ == 0 && present_.lost > 0; }
+  // Its traffic has fallen by a fifth since the loss began.
+  bool has_eased() const { return has_eased_; }
+  // It is offered no more than it delivers, and only its backlog is left.
+  bool is_relieved() const { return is_relieved_; }
   bool is_graded() const { return harm_ > 0; }
   // The share that repair would leave of any traffic, however little.
   double harm() const { return harm_; }
@@ -28,6 +32,9 @@ class LossGauge {
   Carriage present_;
   std::size_t spell_ = 0;
   std::size_t calm_ = 0;  // Readings since the last with loss.
+  double most_offered_ = 0;  // In this spell.
+  bool has_eased_ = false;
+  bool is_relieved_ = false;
   double harm_ = 0;
   double former_traffic_ = 0;
 };

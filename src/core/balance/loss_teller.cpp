@@ -38,7 +38,7 @@ void LossTeller::note(const LinkMeter& meter, bool may_leave, double wanted, Ins
       .delivered = static_cast<float>(is_over ? rate : present.delivered),
       .lost = static_cast<float>(present.lost),
       .room = static_cast<float>(std::max(rate - (is_over ? present.delivered : load_before_), 0.0)),
-      .has_shrunk = !is_over && (may_leave || meter.seems_shrunk())};
+      .has_shrunk = may_leave || (!is_over && meter.seems_shrunk())};
   if (!told_ || is_outdated_by(fact, gauge, now)) {
     told_ = fact;
     told_at_ = now;
@@ -61,7 +61,7 @@ bool LossTeller::is_outdated_by(const Overrun& fact, const LossGauge& gauge, Ins
   const bool is_urgent = (!fact.is_over && gauge.readings_with_loss() < kReadingsOfATrial) ||
                          error > 4 * kLossCoarseness * offered;
   return (is_urgent || now >= told_at_ + kShortestGap) &&
-         error > kLossCoarseness * std::max(offered, when_full_.delivered);
+         error > kLossCoarseness / (X(16) ? 2 : 1) * std::max(offered, when_full_.delivered);
 }
 
 void LossTeller::note_probe_passed() {

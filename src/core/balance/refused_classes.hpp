@@ -20,7 +20,7 @@ class RefusedClasses {
     const Volume expedited{reading.expedited_bytes, reading.expedited_refusals};
     const Volume assured{reading.assured_bytes, reading.assured_refusals};
     const Volume lately = all - std::exchange(all_, all);
-    look_for_transfers(lately, reading.queued_bytes, now);
+    look_for_transfers(lately, reading.queued_bytes, price, now);
     const auto bits_if_short = [&](Class& each, const Volume& bytes, unsigned bits) {
       return each.lacks_room(bytes, has_transfers_ ? INFINITY : lately.offered / 2, price > kPriceWhenFull,
                              now)
@@ -91,11 +91,16 @@ class RefusedClasses {
   };
 
   // Where giving way helps, it soon ends both the queue and the refusals.
-  void look_for_transfers(const Volume& lately, double queued_bytes, Instant now) {
+  void look_for_transfers(const Volume& lately, double queued_bytes, double price, Instant now) {
     constexpr Duration kTimeToHelp = 1500ms;
+    constexpr double kRiseToHelp = 0.25;
     const Carriage carriage{lately.offered - lately.refused, lately.refused};
-    if (told_ == 0 || queued_bytes <= 2 * kUsualDatagram || !carriage.is_responsive()) stands_since_ = now;
-    has_transfers_ = now > stands_since_ + kTimeToHelp && (has_transfers_ || lately.refused > 0);
+    if (told_ == 0 || queued_bytes <= 2 * kUsualDatagram || !carriage.is_responsive()) {
+      stands_since_ = now;
+      price_then_ = price;
+    }
+    has_transfers_ = now > stands_since_ + kTimeToHelp &&
+                     (has_transfers_ || lately.refused > 0 || price > price_then_ + kRiseToHelp);
   }
 
   static unsigned bit_of(TrafficClass traffic_class) { return 1U << raw(traffic_class); }
@@ -105,6 +110,7 @@ class RefusedClasses {
   Class light_;
   Volume all_;
   Instant stands_since_{};
+  double price_then_ = 0;
   bool has_transfers_ = false;
   std::uint8_t told_ = 0;
 };

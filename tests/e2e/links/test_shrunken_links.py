@@ -65,16 +65,10 @@ def test_leaving_a_link_that_has_shrunk_loses_no_more_than_staying(simulate, see
         assert loss_from(second, leaving) <= loss_from(second, staying)
 
 
-class Owed(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=Owed, reason="the queue that gathered during the verdict is shed too")
 def test_a_failed_trial_costs_nothing_after_a_second(simulate):
     for seed in range(1, 25):
         report = simulate(TRIANGLE, legacy(4, shrink(0.1, 2, "bz"), shrink(1, 6)) + traffic(1000), seed)
-        if (loss := loss_from(2, report)) > 0.35:
-            raise Owed(f"{loss:.1%} was lost, where 31% does not fit")
+        assert loss_from(2, report) <= 0.35, seed  # 31% does not fit.
 
 
 def test_a_way_round_that_proved_too_small_is_not_tried_again_until_it_is_mended(simulate):

@@ -474,15 +474,13 @@ TEST(Room, StillStaysOnALinkThatHasShrunkByUnderATenth) {
 }
 
 // Once it enters at c, it would lose 39% on the shrunken link.
-TEST(Room, StillKeepsALinkOutOnceItsTrafficBeginsToCrossAFarLargerOverload) {
+TEST(Room, ALinkReturnsOnceItsTrafficBeginsToCrossAFarLargerOverload) {
   LoadStory story = beside_a_far_larger_overload({2s, SetRate{2, 2}});
   story.demands = {{kC, {kB}}, {kC, {kA}}, {kA, {kB}}};
   story.steps.front() = {0s, Offer{2, 3}};
   story.steps.push_back({7s, Offer{2, 0}});
   story.steps.push_back({7s, Offer{0, 3}});
-  const double lost = loss_after(story, 2s, 5s);
-  EXPECT_LT(lost, 0.8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lost, 0.45), "lost");
+  for (story.seed = 1; story.seed <= 3; ++story.seed) EXPECT_LT(loss_after(story, 2s, 5s), 0.45) << story.seed;
 }
 
 TEST(Room, StillForgetsAShrunkenLinkIfBothItsRoutersRestartAtOnce) {
@@ -535,12 +533,11 @@ TEST(Room, StillSettlesLateAmongSeveralShrunkenLinks) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
 }
 
-TEST(Room, StillTriesAWayOfUnknownRateSecondsAfterASlightLossBegins) {
+TEST(Room, ASlightLossSendsNoTrafficToAWayOfUnknownRate) {
   LoadStory story = triangle({kA, kB, 10}, 2, kUnstated, {{0s, Offer{0, 5}}, {2s, SetLoss{0, 0.01}}});
   double worst = 0;
   for (story.seed = 1; story.seed <= 20; ++story.seed) worst = std::max(worst, loss_after(story, 2s, 10s));
-  EXPECT_LT(worst, 0.1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, kMostLoss), "worst");
+  EXPECT_LE(worst, kMostLoss);
 }
 
 TEST(Room, ALongLossyLinkIsLeftInTime) {

@@ -62,11 +62,7 @@ void LinkAdvisor::read(Port& port, const Adjacency& adjacency, Address link, boo
   port.meter.shrink.recall(theirs.received);
   port.meter.note(reading, adjacency.loss_grade(), now);
   port.reminder.note(port.meter.log, board_.fact_of(port.far_end), theirs.sent);
-  double wanted = 0;
-  for (const auto& [other, entry] : board_.links()) {
-    if (entry.fact.has_shrunk && other != link) wanted = std::max<double>(wanted, entry.fact.delivered);
-  }
-  port.teller.note(port.meter, port.trial.may_leave(now), wanted, now);
+  port.teller.note(port.meter, port.trial.may_leave(now), board_.most_wanted(link), now);
 }
 
 // Traffic that is on trial may be losing, and must not wait for the next reading.

@@ -17,7 +17,7 @@ class LightShare {
   bool fits(std::size_t packet_bytes, std::uint64_t bytes_sent);
 
  private:
-  static constexpr double kMostCredit = 16 * kUsualDatagram;
+  static constexpr double kMostCredit = 8 * kUsualDatagram;
 
   std::uint64_t bytes_sent_ = 0;
   double credit_ = kMostCredit;

@@ -20,7 +20,7 @@ class Pie {
   // `rate` is the queue's, or infinite while the link has room (see LinkBacklog).
   void update(std::size_t queued_bytes, double rate, Instant now);
   bool is_active() const { return probability_ > 0; }
-  // While it is active. A light flow's packet is never dropped, so say so only of those that fit (LightShare).
+  // While it is active. A flow counts as light only while such flows fit (LightShare).
   QueueVerdict judge(std::size_t queued_bytes, bool is_ecn_capable, bool is_of_light_flow = false);
 
  private:
