@@ -99,7 +99,7 @@ TEST_F(LosingLink, AHarmfulGradeIsALossThoughNothingIsDropped) {
   EXPECT_GT(told().lost, 0);
 }
 
-TEST(LossBoard, KeepsWhenALossBeganAcrossALullButNotARest) {
+TEST(LossBoard, KeepsWhenEachLossBegan) {
   const Address link{RouterId{2}, PortNumber{1}};
   const OverrunReport losing{{{link.port, false, 5, 1}}};
   const OverrunReport over{{{link.port, true, 5, 1}}};
@@ -107,11 +107,10 @@ TEST(LossBoard, KeepsWhenALossBeganAcrossALullButNotARest) {
   LossBoard board;
   board.hear(link.router, losing, start);
   board.hear(RouterId{1}, {}, start + 1s);
-  board.hear(link.router, over, start + 1s);
-  EXPECT_EQ(board.fact_of(link).lost, 0);
   board.hear(link.router, losing, start + 1500ms);
   EXPECT_EQ(board.links().at(link).since, start);
   board.hear(link.router, over, start + 2s);
+  EXPECT_EQ(board.fact_of(link).lost, 0);
   board.hear(link.router, losing, start + 3s);
   EXPECT_EQ(board.links().at(link).since, start + 3s);
   board.hear(link.router, {}, start + 4s);

@@ -96,7 +96,7 @@ bool may_inherit(const Graph& graph, EdgeIndex left, Cost left_cost, const Owner
          std::ranges::binary_search(ways_to_owners(without, left, left_cost, sets, kSuspectPenalty), other);
 }
 
-WayRound way_round(const Graph& graph, EdgeIndex edge, const OwnerSets& sets, Cost limit, bool x) {
+WayRound way_round(const Graph& graph, EdgeIndex edge, const OwnerSets& sets, Cost limit) {
   const GraphShape& shape = *graph.shape;
   Graph without = graph;
   without.costs.set(edge, kUnusable);
@@ -104,7 +104,6 @@ WayRound way_round(const Graph& graph, EdgeIndex edge, const OwnerSets& sets, Co
   const Edge& ends = shape.edges()[edge];
   const RouteTree tree(without, ends.from);
   if (tree[ends.to].distance >= limit) return WayRound::kNone;
-  if (x && graph.modes[ends.from] != Mode::kLegacy) return WayRound::kSteered;
   NodeIndex fork = ends.from;
   for (const EdgeIndex hop : tree.route_to(shape, ends.to)) {
     const NodeIndex router = shape.edges()[hop].from;

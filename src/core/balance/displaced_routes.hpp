@@ -22,7 +22,7 @@ enum class WayRound : std::uint8_t {
 };
 
 // Of those of the edge's own router that cost less than `limit`.
-WayRound way_round(const Graph& graph, EdgeIndex edge, const OwnerSets& sets, Cost limit, bool x = false);
+WayRound way_round(const Graph& graph, EdgeIndex edge, const OwnerSets& sets, Cost limit);
 
 // Whether some default route takes both links, in these directions.
 bool share_a_route(const Graph& graph, EdgeIndex one, EdgeIndex other);

@@ -60,7 +60,7 @@ bool LinkKin::is_in_series(const LinkOnMap& map, Address other) {
 bool LinkKin::is_steered(const LinkOnMap& map) {
   if (!is_steered_) {
     is_steered_ = map.edge() != kNoEdge &&
-                  way_round(map.graph, map.edge(), map.owner_sets, kStandbyPenalty, X(8)) == WayRound::kSteered;
+                  way_round(map.graph, map.edge(), map.owner_sets, kStandbyPenalty) == WayRound::kSteered;
   }
   return *is_steered_;
 }

@@ -58,7 +58,7 @@ constexpr Duration kMostPatience = 30s;
 
 }  // namespace
 
-bool LinkPricer::note(const LinkReading& reading, Instant now, PriceRound price_round) {
+bool LinkPricer::note(const LinkReading& reading, Instant now, absl::FunctionRef<double()> price_round) {
   if (now < last_step_ + kAnswerTime + delay_) return false;
   history_.add(reading, now);
   if (history_.intervals() == 0) return false;
@@ -85,7 +85,7 @@ bool LinkPricer::note(const LinkReading& reading, Instant now, PriceRound price_
   if (!load) load = deserted ? deserted : load_if_too_low(now);
   if (load && !deserted && is_lull(*load, now)) return false;
   if (!load) low_since_ = kNever;
-  return load && step(*load, reading.queued_bytes / reading.rate, price_round, now);
+  return load && step(*load, reading.queued_bytes / reading.rate, is_contested_ && price_round() > 0, now);
 }
 
 // Links at the highest price share alike, however much more one of them drops. So one that keeps up lowers
@@ -205,26 +205,23 @@ double LinkPricer::rise_for(double load, double error) const {
   return std::min(rise, kLargestRise + price());
 }
 
-double LinkPricer::fall_for(LinkLoad load, double error, PriceRound price_round) const {
+double LinkPricer::fall_for(LinkLoad load, double error) const {
   const double most =
       price() > kPriceWhenFull ? std::max(2 * kLargestFall, price() - kPriceOfThinFloor) : kLargestFall;
   const double fall = std::min(-gain_ * error, most);
   if (load.share < kEmptyLoad && price() > kPriceOfThinFloor) {
     // Until a fall has gone unanswered, floors may be all of its load. And its count may be low by chance.
     const double likely = std::max(load.share + load.doubt * std::sqrt(load.share / kEmptyLoad), 0.01);
-    const double room = std::log(load_aimed_at(price()) / likely);
-    // Sources compare prices. Beside a way that is full too, all of its load answers at any price.
-    const double safe = X(1) && price_round() > kPriceWhenFull
-                            ? room
-                            : std::max(price() - kPriceOfLeastFloor, 0.0) + (last_error_ < 0 ? std::max(gain_, 1.0) : 1) * room;
-    return std::min(std::max(fall, (price() - kPriceOfThinFloor) / 2), safe);
+    const double safe =
+        (last_error_ < 0 ? std::max(gain_, 1.0) : 1) * std::log(load_aimed_at(price()) / likely);
+    return std::min(std::max(fall, (price() - kPriceOfThinFloor) / 2),
+                    std::max(price() - kPriceOfLeastFloor, 0.0) + safe);
   }
   return std::min(fall,
                   std::log(std::max(kFullLoad, load_aimed_at(price())) / (load.share + load.doubt / 2)));
 }
 
-bool LinkPricer::step(LinkLoad load, double queued_seconds, PriceRound price_round, Instant now) {
-  const bool is_hemmed_in = is_contested_ && price_round() > 0;
+bool LinkPricer::step(LinkLoad load, double queued_seconds, bool is_hemmed_in, Instant now) {
   const bool rises = load.share > load_aimed_at(price());
   // The rate may be wrong, and only real loss or a queue that stands may thin a disjoint pair.
   const double highest = now < last_refusal_ + kRefusalMemory || stays_pressed_
@@ -249,7 +246,7 @@ bool LinkPricer::step(LinkLoad load, double queued_seconds, PriceRound price_rou
   // packets queue beside a free way.
   const bool queues_needlessly = rises && is_pressed_ && !is_hemmed_in;
   if (queues_needlessly && (was_contested || price() > kPriceWhenFull)) gain_ = std::max(gain_, kFirstGain);
-  last_change_ = error > 0 ? rise_for(load.share, error) : -fall_for(load, error, price_round);
+  last_change_ = error > 0 ? rise_for(load.share, error) : -fall_for(load, error);
   // It needs room to drain its queue, or the next load that others send back overflows it.
   if (queues_needlessly && was_contested) last_change_ += std::min(queued_seconds, kLargestRiseForQueue);
   if (now < new_ways_until_ && load.share < kLoadWithoutCause) {

@@ -14,11 +14,10 @@ namespace plantain {
 class LinkPricer {
  public:
   static constexpr Duration kInterval = 100ms;
-  using PriceRound = absl::FunctionRef<double()>;
 
   // Call it about every kInterval. Returns whether the price has changed. `price_round` is by WayPrices.
   bool note(
-      const LinkReading& reading, Instant now, PriceRound price_round = [] { return 0.0; });
+      const LinkReading& reading, Instant now, absl::FunctionRef<double()> price_round = [] { return 0.0; });
   // In place of note(), for a link with no rate and no price. Once it has a rate, these readings count too.
   void note_unrated(const LinkReading& reading, Instant now);
   // Sources have just begun to use a link that came back or got cheaper.
@@ -40,8 +39,8 @@ class LinkPricer {
   bool makes_way(Instant now);
   void adapt(double error, Instant now);
   double rise_for(double load, double error) const;
-  double fall_for(LinkLoad load, double error, PriceRound price_round) const;
-  bool step(LinkLoad load, double queued_seconds, PriceRound price_round, Instant now);
+  double fall_for(LinkLoad load, double error) const;
+  bool step(LinkLoad load, double queued_seconds, bool is_hemmed_in, Instant now);
 
   LoadHistory history_;         // Since sources have answered the last step.
   bool is_pressed_ = false;     // It has a long queue, or has just refused packets.

@@ -36,7 +36,7 @@ constexpr double kAllowedLoss = 1e-3;
 bool is_other_end_unaware(const LinkTrial::Scene& scene, Instant now) {
   const auto back = scene.board.links().find(scene.map.far_end);
   if (!scene.meter.gauge.is_graded() || back == scene.board.links().end()) return false;
-  const auto& [fact, since, ended] = back->second;
+  const auto& [fact, since] = back->second;
   return !fact.has_shrunk && now - kLasting > since && !Carriage{fact.delivered, fact.lost}.is_responsive();
 }
 
@@ -268,9 +268,7 @@ void LinkTrial::consider_returning(const Scene& scene, const Rise& rise, Instant
   const Carriage& own = gauge.present();
   const Carriage& before = absence_.before;
   turns_.note(rise.lost, now);
-  if (rise.culprit) absence_.last_rise = now;
-  if (!rise.culprit && now > absence_.last_rise + (X(4) ? kLongestLull : -1ns)) absence_.rise_since = kNever;
-  if (rise.culprit) absence_.rise_since = std::min(absence_.rise_since, now);
+  absence_.rise_since = rise.culprit ? std::min(absence_.rise_since, now) : kNever;
   const Duration age = now - absence_.since;
   if (!rise.culprit || age < kGlanceTime || before.offered() <= kLeastTraffic / 2) return;
 

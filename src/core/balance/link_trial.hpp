@@ -28,6 +28,7 @@ class LinkTrial {
   const LinkAdvice& advice() const { return advice_; }
   // It has cause to try leaving, even if it has not shrunk.
   bool may_leave(Instant now) const { return kin_.has_bequest() || was_graded(now); }
+  bool was_graded(Instant now) const;
   bool may_get_bequest() const { return kin_.may_get_bequest(); }
 
  private:
@@ -43,7 +44,6 @@ class LinkTrial {
     Instant since{-1h};
     Losses lost_in_series;  // Before it left.
     Instant rise_since = kNever;
-    Instant last_rise{};
   };
   // Why it came back though it was not mended.
   struct Need {
@@ -65,7 +65,6 @@ class LinkTrial {
     std::optional<Address> culprit;  // Whose loss has risen most.
   };
 
-  bool was_graded(Instant now) const;
   bool is_suspected(const LossGauge& gauge, const Carriage& loss, Instant now) const;
   void follow_baseline(const Scene& scene, Instant now);
   Rise rise_elsewhere(const Scene& scene, Instant now);

@@ -8,15 +8,11 @@
 
 namespace plantain {
 
-// Where prices push traffic back and forth, each link loses only now and then.
-inline constexpr Duration kLongestLull = 700ms;
-
 class LossBoard {
  public:
   struct Entry {
     Overrun fact;
-    Instant since = kNever;  // While it loses: when that began, across lulls.
-    Instant ended = kNever;  // Afterwards.
+    Instant since = kNever;  // While it loses.
   };
 
   // In place of that router's last.
@@ -28,10 +24,7 @@ class LossBoard {
     for (const Overrun& link : report.links) {
       Entry& entry = links_[{origin, link.port}] = {link};
       if (link.is_over) entry.fact.lost = 0;
-      const Entry& before = old[{origin, link.port}];
-      const bool goes_on = now - (X(2) ? kLongestLull : -1ns) <= before.ended;
-      entry.since = entry.fact.lost > 0 ? std::min(goes_on ? before.since : kNever, now) : before.since;
-      entry.ended = entry.fact.lost > 0 ? kNever : std::min(before.ended, now);
+      if (entry.fact.lost > 0) entry.since = std::min(old[{origin, link.port}].since, now);
     }
     former_.erase(former_.lower_bound({origin, PortNumber::kNone}),
                   former_.upper_bound({origin, PortNumber{UINT8_MAX}}));

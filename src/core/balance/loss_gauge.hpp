@@ -5,7 +5,7 @@
 
 namespace plantain {
 
-// A flooded loss is renewed when it is off by this share of the traffic.
+// The difference of two flooded losses may be off by this share of the traffic.
 inline constexpr double kLossCoarseness = 0.05;
 
 class LossGauge {

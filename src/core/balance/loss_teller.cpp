@@ -56,12 +56,12 @@ void LossTeller::note(const LinkMeter& meter, bool may_leave, double wanted, Ins
 bool LossTeller::is_outdated_by(const Overrun& fact, const LossGauge& gauge, Instant now) const {
   if (told_->is_over != fact.is_over || told_->has_shrunk != fact.has_shrunk) return true;
   const double error =
-      fact.is_over ? std::abs(fact.room - told_->room) / 2 : std::abs(fact.lost - told_->lost);
+      fact.is_over ? std::abs(fact.room - told_->room) / 4 : std::abs(fact.lost - told_->lost);
   const double offered = gauge.present().offered();
   const bool is_urgent = (!fact.is_over && gauge.readings_with_loss() < kReadingsOfATrial) ||
-                         error > 4 * kLossCoarseness * offered;
+                         error > (fact.is_over ? 2 : 4) * kLossCoarseness * offered;
   return (is_urgent || now >= told_at_ + kShortestGap) &&
-         error > kLossCoarseness / (X(16) ? 2 : 1) * std::max(offered, when_full_.delivered);
+         error > kLossCoarseness / 2 * std::max(offered, when_full_.delivered);
 }
 
 void LossTeller::note_probe_passed() {

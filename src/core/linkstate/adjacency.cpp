@@ -492,8 +492,9 @@ void Adjacency::update_status(Instant now) {
     set_status(LinkStatus::kSuspect, LinkCause::kSilence, now);
   } else if (standing_.loss_grade() > 0) {
     set_status(LinkStatus::kLossy, LinkCause::kLoss, now);
-  } else if (standing_.has_shrunk()) {
-    set_status(LinkStatus::kLossy, is_held_down(now) ? LinkCause::kHeldDown : LinkCause::kShrunk, now);
+  } else if (const LinkAdvice& advice = standing_.advice(); advice.remedy != Remedy::kNone) {
+    const LinkCause other = is_held_down(now) ? LinkCause::kHeldDown : advice.had_grade ? LinkCause::kLoss : LinkCause::kOverflow;
+    set_status(LinkStatus::kLossy, advice.has_shrunk ? LinkCause::kShrunk : other, now);
   } else if (is_held_) {
     set_status(LinkStatus::kLossy, LinkCause::kHeldDown, now);
   } else {

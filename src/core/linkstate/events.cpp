@@ -24,7 +24,8 @@ std::string_view to_string(LinkCause cause) {
                               "shrunk",
                               "old_release",
                               "no_keys",
-                              "neighbor_gave_up"};
+                              "neighbor_gave_up",
+ "overflow"};
   return kNames.at(raw(cause));
 }
 

@@ -11,7 +11,7 @@
 
 namespace plantain {
 
-// A link is advertised from kUp on; kLossy and kSuspect are costed out.
+// A link is advertised from kUp on; kSuspect is costed out, and kLossy may be.
 enum class LinkStatus : std::uint8_t { kDown, kSyncing, kUp, kLossy, kSuspect };
 
 enum class LinkCause : std::uint8_t {
@@ -30,6 +30,7 @@ enum class LinkCause : std::uint8_t {
   kOldRelease,
   kNoKeys,
   kNeighborGaveUp,  // It left since it did not hear this router.
+  kOverflow,        // It is left for a loss of traffic, though it has no grade and has not shrunk.
 };
 
 enum class Rejection : std::uint8_t {

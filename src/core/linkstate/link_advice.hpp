@@ -6,7 +6,6 @@
 
 namespace plantain {
 
-// For a link that has shrunk.
 enum class Remedy : std::uint8_t {
   kNone,
   kDearer,      // Default routes leave it, in this direction. It stays clean for explicit paths.
@@ -20,7 +19,9 @@ static_assert(kDearerCost < kMaxLinkCost);
 struct LinkAdvice {
   Remedy remedy{};
   ProbeOrder probe;
-  bool is_needed = false;  // It is lossy or held down, and its way round loses more than it would.
+  bool has_shrunk = false;
+  bool had_grade = false;  // Lately.
+  bool is_needed = false;  // It is held down for failures, and its way round loses.
 
   bool operator==(const LinkAdvice&) const = default;
 };

@@ -32,7 +32,6 @@ class LinkStanding {
   bool has_fallen_silent(Instant now) const;
   bool is_held_down(Instant now) const { return now < std::max(held_until_, on_probation_until_); }
   bool is_held_for_failure(Instant now) const { return now < held_until_; }
-  bool has_shrunk() const { return advice_.remedy != Remedy::kNone; }
   const LinkAdvice& advice() const { return advice_; }
 
  private:

@@ -54,10 +54,10 @@ Wording word(const LinkNews& news, const Names& names) {
 Wording word(const CostNews& news, const Names& names) {
   const std::string link = names.link(news.near, news.far, "->");
   if (news.is == kDearerCost)
-    return {"link_shrunk", fmt::format("link {} has shrunk", link),
-            "its rate has fallen, so default routes leave it"};
+    return {"link_shrunk", fmt::format("link {} is avoided", link),
+            "it has shrunk or loses traffic, so default routes leave it"};
   return {"link_cost", fmt::format("link {} costs {}", link, news.is),
-          news.was == kDearerCost ? "it had shrunk" : fmt::format("it cost {}", news.was)};
+          news.was == kDearerCost ? "it was avoided" : fmt::format("it cost {}", news.was)};
 }
 
 Wording word(const LoadNews& news, const Names& names) {

@@ -107,7 +107,7 @@ def wire(a, b):
     return "wire-" + "".join(sorted(a.router.name + b.router.name))
 
 
-def build(network, links, **settings):
+def build(network, links, programs=None, **settings):
     """From links between one-letter routers, as "ab bc". Returns the sites in alphabetical order."""
     sites = {name: Site(network, name, settings) for name in sorted(set(links) - {" "})}
     for n, (a, b) in enumerate((sites[x], sites[y]) for x, y in links.split()):
@@ -115,6 +115,8 @@ def build(network, links, **settings):
         a.ports[b], b.ports[a] = network.link(a.router, b.router)
         a.ports[b]["neighbor"] = endpoint(f"192.0.2.{2 * n + 1}")
         b.ports[a]["neighbor"] = endpoint(f"192.0.2.{2 * n}")
+    for name, folder in (programs or {}).items():
+        sites[name].router.bin_dir = folder
     for site in sites.values():
         site.start(site.router)
     network.converge()

@@ -253,9 +253,13 @@ def test_tcp_that_fills_a_queue_of_a_second_at_once_ends_no_session(network):
     assert [near.port(far)["counters"]["times_down"] for near, far in ((a, b), (b, a))] == [0, 0]
 
 
+with_older_routers = pytest.mark.parametrize("older", ["", "a", "bc"], ids=["alone", "by 0.10.0", "beside 0.10.0"])
+
+
 @pytest.mark.root
-def test_a_shrunken_link_is_left_again_after_a_surge_and_after_a_restart(network):
-    a, b, c = build(network, "ab ac bc", mode="legacy")
+@with_older_routers
+def test_a_shrunken_link_is_left_again_after_a_surge_and_after_a_restart(network, released, older):
+    a, b, c = build(network, "ab ac bc", mode="legacy", programs={name: released("0.10.0") for name in older})
 
     def wait_for_route(*routers):
         wait_for(lambda: a.router.route_to(b.router) == list(routers), f"the route by {routers}")
@@ -275,8 +279,9 @@ def test_a_shrunken_link_is_left_again_after_a_surge_and_after_a_restart(network
 
 
 @pytest.mark.root
-def test_a_slightly_lossy_link_stays_in_use_while_its_way_round_is_too_small(network):
-    a, b, c = build(network, "ab ac bc", mode="legacy")
+@with_older_routers
+def test_a_slightly_lossy_link_stays_in_use_while_its_way_round_is_too_small(network, released, older):
+    a, b, c = build(network, "ab ac bc", mode="legacy", programs={name: released("0.10.0") for name in older})
     set_capacity(a, b, 100)
     set_capacity(a, c, 3)
     first = Stream(a, b, 6)

@@ -32,6 +32,8 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
     LinkAdvice advice = port.trial.advice();
     const ShrinkWatch& shrink = port.meter.shrink;
     advice.probe = advice.remedy == Remedy::kNone ? port.teller.probe() : shrink.probe();
+    advice.has_shrunk = shrink.is_left();
+    advice.had_grade = port.trial.was_graded(now);
     adjacency->advise(advice);
     if (port.teller.told() && adjacency->status() >= LinkStatus::kUp)
       report.links.emplace_back(*port.teller.told()).port = number;
