@@ -61,7 +61,8 @@ TEST(DisplacedRoutes, AWayRoundIsSteeredOnlyByAnUpgradedRouterAndToTheSameOwner)
   EXPECT_EQ(way_round(map.graph, direct, {}, kStandbyPenalty), WayRound::kUnsteered);
   map.graph.modes[0] = Mode::kMultipath;
   EXPECT_EQ(way_round(map.graph, direct, {}, kStandbyPenalty), WayRound::kSteered);
-  EXPECT_EQ(way_round(map.graph, direct, {{RouterId{2}, RouterId{3}}}, kStandbyPenalty), WayRound::kUnsteered);
+  EXPECT_EQ(way_round(map.graph, direct, {{RouterId{2}, RouterId{3}}}, kStandbyPenalty),
+            WayRound::kUnsteered);
   map.set_cost(Triangle::kOnward, 10 + kDrainedPenalty);
   EXPECT_EQ(way_round(map.graph, direct, {}, kStandbyPenalty), WayRound::kNone);
 }
@@ -79,7 +80,9 @@ TEST(DisplacedRoutes, LinksShareARouteOnlyIfADefaultOneTakesBoth) {
 TEST(DisplacedRoutes, ALegacyRoutersLinkDrawsSteeredTrafficOnlyFromAnUpgradedRouterThatUsedIt) {
   Triangle map;
   map.set_cost(Triangle::kOnward, kDearerCost);
-  const auto would_draw = [&] { return would_draw_steered_traffic(map.graph, map.edge(Triangle::kOnward), 10); };
+  const auto would_draw = [&] {
+    return would_draw_steered_traffic(map.graph, map.edge(Triangle::kOnward), 10);
+  };
   map.set_cost(Triangle::kDirect, 30);
   EXPECT_FALSE(would_draw());
   map.graph.modes[0] = Mode::kMultipath;

@@ -20,7 +20,8 @@ class GuardedQueue {
       pie_.update(queued_, kPacket * 1000, now_);
       for (due_ += load; due_ >= 1; --due_) {
         const bool is_light = static_cast<int>(random_() % 10) < light_in_ten;
-        const bool drops = pie_.judge(queued_, false, is_light && share_.fits(kPacket, sent_)) == QueueVerdict::kDrop;
+        const bool drops =
+            pie_.judge(queued_, false, is_light && share_.fits(kPacket, sent_)) == QueueVerdict::kDrop;
         light_dropped += drops && is_light ? 1 : 0;
         dropped += drops ? 1 : 0;
         queued_ += drops ? 0 : kPacket;

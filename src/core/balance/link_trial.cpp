@@ -122,13 +122,15 @@ bool LinkTrial::has_own_cause(const Scene& scene, Instant now) {
   // The map may mislead, so they get half the time unless they have begun to help.
   const bool has_fallen = own.offered() < (1 - kMargin) * gauge.former_traffic() || gauge.has_eased();
   const auto awaits_prices = [&] {
-    return (readings < kReadingsToPrice / (has_fallen ? 1 : 2) || gauge.is_relieved()) && kin_.is_steered(scene.map);
+    return (readings < kReadingsToPrice / (has_fallen ? 1 : 2) || gauge.is_relieved()) &&
+           kin_.is_steered(scene.map);
   };
   if (gauge.is_harmful() || (is_other_end_unaware(scene, now) && may_be_last_resort(now))) return true;
   if (scene.meter.shrink.falls_short() && (own.lost > 2 * own.delivered || !awaits_prices())) return true;
   if (!gauge.loses_now() || readings < kReadingsToLeave) return false;
   if (kin_.has_bequest() && !own.is_responsive() && readings > kReadingsToLeave) return true;
-  return is_suspected(gauge, own, now) && (need_ || turns_.endured() > kSlightSpell * own.offered()) && !awaits_prices();
+  return is_suspected(gauge, own, now) && (need_ || turns_.endured() > kSlightSpell * own.offered()) &&
+         !awaits_prices();
 }
 
 void LinkTrial::consider_leaving(const Scene& scene, Instant now) {
@@ -144,7 +146,8 @@ void LinkTrial::consider_leaving(const Scene& scene, Instant now) {
   Losses in_series;
   for (const auto& [link, entry] : scene.board.links()) {
     const Overrun& fact = entry.fact;
-    if (!is_suspected(scene.meter.gauge, {fact.delivered, fact.lost}, now) || own.delivered <= kLeastTraffic || fact.lost <= kAllowedLoss * fact.delivered ||
+    if (!is_suspected(scene.meter.gauge, {fact.delivered, fact.lost}, now) ||
+        own.delivered <= kLeastTraffic || fact.lost <= kAllowedLoss * fact.delivered ||
         !kin_.is_in_series(scene.map, link))
       continue;
     in_series[link] = fact.lost;
@@ -215,14 +218,13 @@ void LinkTrial::leave(const Scene& scene, Losses lost_in_series, Instant now) {
   if (had_transfers) before.lost = std::max(before.lost, gauge.former_traffic() - before.delivered);
   // Its other end may have moved the traffic already.
   if (gauge.is_harmful()) before.delivered = std::max(before.delivered, gauge.former_traffic() - before.lost);
-  absence_ = {
-      .before = before,
-      .had_transfers = had_transfers,
-      .was_harmful = gauge.is_harmful(),
-      .was_steered = kin_.is_steered(scene.map),
-      .saw_room = need_ && need_->has_room,
-      .since = now,
-      .lost_in_series = std::move(lost_in_series)};
+  absence_ = {.before = before,
+              .had_transfers = had_transfers,
+              .was_harmful = gauge.is_harmful(),
+              .was_steered = kin_.is_steered(scene.map),
+              .saw_room = need_ && need_->has_room,
+              .since = now,
+              .lost_in_series = std::move(lost_in_series)};
   if (shrink.falls_short() || seems_shrunk) shrink.leave(scene.meter.log, now);
   if (!need_) proof_ = now < mended_ + kRelapseWithin ? std::min(4 * proof_, kGradeMemory) : kSettling;
   need_.reset();
@@ -258,9 +260,8 @@ void LinkTrial::choose_remedy(const Scene& scene, const Rise& rise, Instant now)
 bool LinkTrial::is_mended(const Scene& scene, Instant now) const {
   const bool is_clean =
       absence_.was_harmful || !was_graded(now) || now > std::max(last_graded_, absence_.since) + proof_;
-  return is_clean && !scene.meter.gauge.is_graded() &&
-         !scene.meter.shrink.is_left() && !kin_.has_bequest() && !scene.is_held_down &&
-         now >= absence_.since + kSettling - kShortestReadingInterval;
+  return is_clean && !scene.meter.gauge.is_graded() && !scene.meter.shrink.is_left() && !kin_.has_bequest() &&
+         !scene.is_held_down && now >= absence_.since + kSettling - kShortestReadingInterval;
 }
 
 void LinkTrial::consider_returning(const Scene& scene, const Rise& rise, Instant now) {
@@ -273,7 +274,8 @@ void LinkTrial::consider_returning(const Scene& scene, const Rise& rise, Instant
   if (!rise.culprit || age < kGlanceTime || before.offered() <= kLeastTraffic / 2) return;
 
   // Traffic that has filled far more room than it seemed to need had been holding back.
-  if (age < kTimeForPrices && rise.taken > 2 * before.offered()) absence_.before.lost = rise.taken - before.delivered;
+  if (age < kTimeForPrices && rise.taken > 2 * before.offered())
+    absence_.before.lost = rise.taken - before.delivered;
   double spared = before.lost - own.lost;
   unspared_.clear();
   for (const auto& [link, lost] : absence_.lost_in_series)

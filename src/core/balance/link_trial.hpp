@@ -61,7 +61,7 @@ class LinkTrial {
   struct Rise {
     double lost = 0;
     double offered = 0;
-    double taken = 0;  // The most by which one delivers more than before.
+    double taken = 0;                // The most by which one delivers more than before.
     std::optional<Address> culprit;  // Whose loss has risen most.
   };
 

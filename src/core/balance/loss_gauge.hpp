@@ -31,7 +31,7 @@ class LossGauge {
  private:
   Carriage present_;
   std::size_t spell_ = 0;
-  std::size_t calm_ = 0;  // Readings since the last with loss.
+  std::size_t calm_ = 0;     // Readings since the last with loss.
   double most_offered_ = 0;  // In this spell.
   bool has_eased_ = false;
   bool is_relieved_ = false;

@@ -169,8 +169,9 @@ void ShrinkWatch::await_mend(const DeliveryLog& log, Instant now) {
   // A probe passes on a link that is a tenth too slow for it.
   const double most = std::max(expected_rate(), shrunk_rate / kShrunkShare);
   // A neighbour's CPU has no rate to be held to, and one that barely keeps up would soon be behind again.
-  const double most_probed = std::max({most, stated_rate_ > 0 ? 0 : kWithHeaders * steady_rate_ / kProbedShare,
-                                       now < left_ + kLongestHold && shed_traffic_ > 0 ? kProbedMargin * shrunk_rate : 0});
+  const double most_probed =
+      std::max({most, stated_rate_ > 0 ? 0 : kWithHeaders * steady_rate_ / kProbedShare,
+                now < left_ + kLongestHold && shed_traffic_ > 0 ? kProbedMargin * shrunk_rate : 0});
   ProbeOrder wanted = fails_a_class_ ? probe_for(kProbedMargin * traffic_, 0, kUnpaced, 0)
                                      : probe_for(kProbedMargin * traffic_ - load, load, most_probed,
                                                  before_leaving_.delivered);

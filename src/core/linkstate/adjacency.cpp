@@ -493,7 +493,9 @@ void Adjacency::update_status(Instant now) {
   } else if (standing_.loss_grade() > 0) {
     set_status(LinkStatus::kLossy, LinkCause::kLoss, now);
   } else if (const LinkAdvice& advice = standing_.advice(); advice.remedy != Remedy::kNone) {
-    const LinkCause other = is_held_down(now) ? LinkCause::kHeldDown : advice.had_grade ? LinkCause::kLoss : LinkCause::kOverflow;
+    const LinkCause other = is_held_down(now)  ? LinkCause::kHeldDown
+                            : advice.had_grade ? LinkCause::kLoss
+                                               : LinkCause::kOverflow;
     set_status(LinkStatus::kLossy, advice.has_shrunk ? LinkCause::kShrunk : other, now);
   } else if (is_held_) {
     set_status(LinkStatus::kLossy, LinkCause::kHeldDown, now);

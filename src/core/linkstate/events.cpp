@@ -25,7 +25,7 @@ std::string_view to_string(LinkCause cause) {
                               "old_release",
                               "no_keys",
                               "neighbor_gave_up",
- "overflow"};
+                              "overflow"};
   return kNames.at(raw(cause));
 }
 

@@ -204,7 +204,7 @@ class Author {
   double traffic_;
   LoadStory story_;
   std::vector<std::vector<LinkIndex>> ways_;
-  std::vector<Line> lines_;  // By link, as they are now.
+  std::vector<Line> lines_;          // By link, as they are now.
   std::vector<LinkIndex> branches_;  // The last links of ways that begin as another does.
   std::optional<RouterIndex> drained_;
   Duration now_{};

@@ -37,8 +37,9 @@ std::string words_for_load(const AdvertContent& content) {
   std::string text;
   for (const LinkPrice& link : decode_load_report(content)) {
     if (link.steps == 0) continue;
-    text += fmt::format(" [port {}: price {:.2f}, {}% of {:.1f}{}]", raw(link.port), link.price(),
-                        link.fullness_percent, link.rate / kMbps, link.refused_classes != 0 ? ", refuses" : "");
+    text +=
+        fmt::format(" [port {}: price {:.2f}, {}% of {:.1f}{}]", raw(link.port), link.price(),
+                    link.fullness_percent, link.rate / kMbps, link.refused_classes != 0 ? ", refuses" : "");
   }
   for (const Overrun& link : decode_overrun_report(content).links) {
     text += fmt::format(" [port {}: delivers {:.2f}, {} {:.2f}{}]", raw(link.port), link.delivered / kMbps,
@@ -137,7 +138,8 @@ class Player {
     }
   }
   void take(const LoadStory::SetDrain& drain) {
-    network_.play({.kind = drain.is_drained ? EventKind::kDrain : EventKind::kUndrain, .router = drain.router});
+    network_.play(
+        {.kind = drain.is_drained ? EventKind::kDrain : EventKind::kUndrain, .router = drain.router});
   }
   void take(const LoadStory::Restart& restart) {
     network_.play({.kind = EventKind::kRestart, .router = restart.router, .disk = Disk::kEmpty});
@@ -204,7 +206,8 @@ class Player {
 
   void write(RouterId router, std::string_view text) {
     if (log_ != nullptr)
-      *log_ << fmt::format("{:10.6f} r{}:{}\n", to_seconds(network_.now() - zero_), router_index(router), text);
+      *log_ << fmt::format("{:10.6f} r{}:{}\n", to_seconds(network_.now() - zero_), router_index(router),
+                           text);
   }
 
   bool receive(ByteView packet) {
@@ -276,8 +279,8 @@ std::string to_string(const LoadStory& story) {
                         link.is_stated ? " stated" : "", link.cost, link.delay / 1ms);
   }
   for (const LoadStory::Demand& demand : story.demands) {
-    text += fmt::format("\n  demand from r{} to r{}, DSCP {}", demand.source, fmt::join(demand.owners, " or r"),
-                        demand.dscp);
+    text += fmt::format("\n  demand from r{} to r{}, DSCP {}", demand.source,
+                        fmt::join(demand.owners, " or r"), demand.dscp);
   }
   for (const ClassSettings& each : story.classes)
     text += fmt::format("\n  class {}: {}", each.dscps.front(), kPathChoiceWords[raw(each.paths)]);

@@ -480,7 +480,8 @@ TEST(Room, ALinkReturnsOnceItsTrafficBeginsToCrossAFarLargerOverload) {
   story.steps.front() = {0s, Offer{2, 3}};
   story.steps.push_back({7s, Offer{2, 0}});
   story.steps.push_back({7s, Offer{0, 3}});
-  for (story.seed = 1; story.seed <= 3; ++story.seed) EXPECT_LT(loss_after(story, 2s, 5s), 0.45) << story.seed;
+  for (story.seed = 1; story.seed <= 3; ++story.seed)
+    EXPECT_LT(loss_after(story, 2s, 5s), 0.45) << story.seed;
 }
 
 TEST(Room, StillForgetsAShrunkenLinkIfBothItsRoutersRestartAtOnce) {

@@ -9,7 +9,8 @@ namespace plantain {
 
 bool LightShare::fits(std::size_t packet_bytes, std::uint64_t bytes_sent) {
   constexpr double kLargestShare = 0.75;
-  const double earned = kLargestShare * static_cast<double>(bytes_sent - std::exchange(bytes_sent_, bytes_sent));
+  const double earned =
+      kLargestShare * static_cast<double>(bytes_sent - std::exchange(bytes_sent_, bytes_sent));
   credit_ = std::clamp(credit_ + earned - static_cast<double>(packet_bytes), -kMostCredit, kMostCredit);
   return credit_ >= 0;
 }

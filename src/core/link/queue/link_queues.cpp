@@ -169,7 +169,8 @@ void LinkQueues::guard(bool is_silent, bool is_swamped) {
     // The link's room is none for a class with a pace of its own.
     const Duration wait = queue.stream.queue_delay(context_.now);
     const Duration to_drain = time_to_send(static_cast<double>(bytes), std::min(rate, link_rate));
-    queue.is_closed = wait >= longest_wait || to_drain >= kLongestWaitWithoutRoom || queue.stream.datagrams_kept() >= kMostDatagramsKept;
+    queue.is_closed = wait >= longest_wait || to_drain >= kLongestWaitWithoutRoom ||
+                      queue.stream.datagrams_kept() >= kMostDatagramsKept;
     queue.is_overfull =
         queue.is_closed || to_drain >= kLongestQueue || (queue.own_pace != kUnpaced && wait >= kLongestQueue);
     queue.is_guarded = queue.is_overfull || queue.pie.is_active();

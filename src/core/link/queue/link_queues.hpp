@@ -22,7 +22,7 @@ struct ClassQueue {
   TrafficClass traffic_class;
   Pacer own_line;  // For a class that the underlay limits apart.
   double own_pace = kUnpaced;
-  bool is_guarded = false;  // A packet must be judged before it joins.
+  bool is_guarded = false;   // A packet must be judged before it joins.
   bool is_overfull = false;  // It takes only light flows' packets,
   bool is_closed = false;    // or none.
   std::uint64_t bytes_refused = 0;
