@@ -63,11 +63,12 @@ class LinkOnTrial : public ::testing::Test {
   Instant now_{1h};
 };
 
-TEST_F(LinkOnTrial, StaysOutIfItsHeirLosesLess) {
+TEST_F(LinkOnTrial, StaysOutButForRareTrialsIfItsHeirLosesLess) {
   direct.rate = 1;
   onward.rate = 3;
   run(1s);
-  EXPECT_EQ(run(30s), 1);
+  EXPECT_EQ(run(15s), 1);
+  EXPECT_GT(run(2min), 0.95);
 }
 
 TEST_F(LinkOnTrial, IsUndoneIfItsHeirLosesMoreAndRepeatedOnlyEachMinute) {

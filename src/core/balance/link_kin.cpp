@@ -21,16 +21,12 @@ void LinkKin::note_new_costs(std::span<const Address> left, Instant now) {
 
 void LinkKin::follow_bequest(const LinkOnMap& map, Instant overflow_began, Instant now) {
   const Graph& graph = map.graph;
-  const auto is_out = [&](Address link) {
-    const EdgeIndex edge = graph.shape->edge_at(link);
-    return edge != kNoEdge && is_costed_out(graph.costs[edge]);
-  };
-  if (bequeather_ && !is_out(*bequeather_)) bequeather_.reset();
+  if (bequeather_ && !map.is_out(*bequeather_)) bequeather_.reset();
   absl::erase_if(just_left_, [&](const auto& entry) { return now > entry.second + kTimeToOverflow; });
   if (bequeather_ || overflow_began == kNever || map.edge() == kNoEdge) return;
   for (const auto& [link, time] : std::exchange(just_left_, {})) {
     // What it used to cost is no longer flooded, and the least cost rules out fewest.
-    if (time <= overflow_began + kShortestReadingInterval && link != map.link && is_out(link) &&
+    if (time <= overflow_began + kShortestReadingInterval && link != map.link && map.is_out(link) &&
         may_inherit(graph, graph.shape->edge_at(link), 1, map.owner_sets, map.edge()) &&
         way_round(graph, map.edge(), map.owner_sets, kDearerCost) == WayRound::kUnsteered) {
       bequeather_ = link;

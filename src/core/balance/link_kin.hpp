@@ -24,6 +24,10 @@ struct LinkOnMap {
   const OwnerSets& owner_sets;
 
   EdgeIndex edge() const { return graph.shape->edge_at(link); }
+  bool is_out(Address other) const {
+    const EdgeIndex its_edge = graph.shape->edge_at(other);
+    return its_edge != kNoEdge && is_costed_out(graph.costs[its_edge]);
+  }
 };
 
 class LinkKin {

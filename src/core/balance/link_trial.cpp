@@ -67,9 +67,9 @@ void LinkTrial::note_new_costs(std::span<const Address> left, bool are_of_others
 
 bool LinkTrial::was_graded(Instant now) const { return now < last_graded_ + kGradeMemory; }
 
-// TCP loses a little on any link, so only a present grade may be blamed for that.
+// TCP loses a little on any link, so only a grade that came with the trouble may be blamed for that.
 bool LinkTrial::is_suspected(const LossGauge& gauge, const Carriage& loss, Instant now) const {
-  return loss.is_responsive() ? gauge.is_graded() : was_graded(now);
+  return gauge.is_graded() || (was_graded(now) && (!loss.is_responsive() || turns_.has_been_troubled_since(last_graded_, now)));
 }
 
 // A loss that has only just begun may be the doing of the link's other end, or of a link that left before it.
@@ -93,7 +93,9 @@ LinkTrial::Rise LinkTrial::rise_elsewhere(const Scene& scene, Instant now) {
       continue;
     // A harmful link has left with its explicit paths, and prices must divide their traffic anew.
     if (absence_.was_harmful && absence_.was_steered && now - kTimeForPrices < entry.since) continue;
-    const auto found = baseline_.find(link);
+    // One that is out too has its traffic only for want of a better way, whenever its loss began.
+    const bool is_stuck = now > absence_.since + kTimeForPrices && scene.map.is_out(link);
+    const auto found = is_stuck ? baseline_.end() : baseline_.find(link);
     const double former = found != baseline_.end() ? found->second : 0;
     double more = fact.lost - former;
     if (former > 0 && more < kLossCoarseness * (fact.lost + fact.delivered)) continue;
@@ -105,7 +107,7 @@ LinkTrial::Rise LinkTrial::rise_elsewhere(const Scene& scene, Instant now) {
     if (absence_.had_transfers && former == 0 && entry.since < absence_.since + kTrialTime)
       more = std::max(more, absence_.before.offered() - fact.delivered);
     if (more <= 0 || !kin_.is_heir(scene.map, link, advice_.remedy != Remedy::kDearer)) continue;
-    rise.taken = std::max<double>(rise.taken, fact.room);
+    if (former == 0) rise.taken = std::max<double>(rise.taken, fact.room);
     rise.lost += more;
     rise.offered += fact.delivered + more;
     if (more > most) rise.culprit = link;
@@ -125,7 +127,7 @@ bool LinkTrial::has_own_cause(const Scene& scene, Instant now) {
     return (readings < kReadingsToPrice / (has_fallen ? 1 : 2) || gauge.is_relieved()) &&
            kin_.is_steered(scene.map);
   };
-  if (gauge.is_harmful() || (is_other_end_unaware(scene, now) && may_be_last_resort(now))) return true;
+  if (gauge.is_harmful() || (is_other_end_unaware(scene, now) && may_be_last_resort(scene, now))) return true;
   if (scene.meter.shrink.falls_short() && (own.lost > 2 * own.delivered || !awaits_prices())) return true;
   if (!gauge.loses_now() || readings < kReadingsToLeave) return false;
   if (kin_.has_bequest() && !own.is_responsive() && readings > kReadingsToLeave) return true;
@@ -233,12 +235,22 @@ void LinkTrial::leave(const Scene& scene, Losses lost_in_series, Instant now) {
   turns_.note_switch(!undoes, now);
 }
 
+bool LinkTrial::may_be_last_resort(const Scene& scene, Instant now) const {
+  const LossGauge& gauge = scene.meter.gauge;
+  const Carriage& own = gauge.present();
+  const bool harms = gauge.is_harmful() && own.delivered > kLeastTraffic && now > turns_.switched() + kSettling;
+  const Overrun culprit = scene.board.fact_of(last_resort_culprit_);
+  const bool has_room = culprit.is_over && culprit.room > std::max<double>(own.offered(), scene.board.fact_of(scene.map.far_end).delivered);
+  return last_resort_wait_ == 0s || now >= last_resort_changed_ + (harms || has_room ? last_resort_wait_ : kLongestWait);
+}
+
 // A last resort also moves explicit paths, and the other direction. It is one only while that harms nobody.
 void LinkTrial::choose_remedy(const Scene& scene, const Rise& rise, Instant now) {
   if (advice_.remedy == Remedy::kLastResort && rise.culprit) {
     advice_.remedy = Remedy::kDearer;
+    last_resort_culprit_ = *rise.culprit;
     const bool has_failed = now < std::exchange(last_resort_changed_, now) + kTrialTime;
-    last_resort_wait_ = std::clamp(has_failed ? 4 * last_resort_wait_ : 0s, kTrialTime, kLongestWait);
+    last_resort_wait_ = std::clamp(has_failed ? 2 * last_resort_wait_ : 0s, kTrialTime, kLongestWait);
   }
   // Later traffic may have come because the way round is full. Prices get time for that.
   const LossGauge& gauge = scene.meter.gauge;
@@ -249,7 +261,7 @@ void LinkTrial::choose_remedy(const Scene& scene, const Rise& rise, Instant now)
       gauge.readings_with_loss() >= (has_collapsed ? kReadingsToCollapse : kReadingsToPrice);
   const bool still_fails =
       gauge.loses_now() && !gauge.present().is_responsive() && age >= kSettling / 2 && has_lasted;
-  if (advice_.remedy == Remedy::kDearer && !rise.culprit && may_be_last_resort(now) &&
+  if (advice_.remedy == Remedy::kDearer && !rise.culprit && may_be_last_resort(scene, now) &&
       (still_fails || gauge.is_harmful() || is_other_end_unaware(scene, now))) {
     advice_.remedy = Remedy::kLastResort;
     last_resort_changed_ = now;

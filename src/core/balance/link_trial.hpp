@@ -75,7 +75,7 @@ class LinkTrial {
   bool ends_need(const Scene& scene, double lost, Instant now);
   void leave(const Scene& scene, Losses lost_in_series, Instant now);
 
-  bool may_be_last_resort(Instant now) const { return now >= last_resort_changed_ + last_resort_wait_; }
+  bool may_be_last_resort(const Scene& scene, Instant now) const;
   void choose_remedy(const Scene& scene, const Rise& rise, Instant now);
   bool is_mended(const Scene& scene, Instant now) const;
   void consider_returning(const Scene& scene, const Rise& rise, Instant now);
@@ -93,6 +93,7 @@ class LinkTrial {
   Instant next_sharing_{};
   Instant last_resort_changed_{-1h};
   Duration last_resort_wait_{};
+  Address last_resort_culprit_;
 };
 
 }  // namespace plantain

@@ -54,7 +54,7 @@ void LossGauge::note(const DeliveryLog& log, unsigned loss_grade) {
   if (std::abs(glance.offered() - present_.offered()) > kChange * present_.offered()) present_ = glance;
   if (spell_ == 0) present_.lost = 0;
   // A short link has time for twice as many tries.
-  if (is_harmful())
+  if (is_harmful() && present_.delivered > kLeastTraffic / 2)
     present_.lost =
         std::max(present_.lost, (reading.round_trip < 125ms ? harm_ : 1) * harm_ * present_.delivered);
 

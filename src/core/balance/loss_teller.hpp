@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 
+#include "core/balance/flood_allowance.hpp"
 #include "core/balance/link_meter.hpp"
 #include "core/link/base/link_terms.hpp"
 #include "core/wire/overrun_report.hpp"
@@ -27,11 +28,14 @@ class LossTeller {
 
   std::optional<Overrun> told_;
   Instant told_at_{};
+  FloodAllowance allowance_{12, 1250ms};
+  bool is_losing_ = false;
   Carriage when_full_;
   double load_before_ = 0;
   std::array<double, 4> loads_{};  // Of the last readings.
   Instant last_loss_{};
   Instant wanted_until_{};
+  Instant trial_until_{};
   ProbeOrder probe_;
 };
 

@@ -22,7 +22,7 @@ class RefusedClasses {
     const Volume lately = all - std::exchange(all_, all);
     look_for_transfers(lately, reading.queued_bytes, price, now);
     const auto bits_if_short = [&](Class& each, const Volume& bytes, unsigned bits) {
-      return each.lacks_room(bytes, has_transfers_ ? INFINITY : lately.offered / 2, price > kPriceWhenFull,
+      return each.lacks_room(bytes, lately.offered / 2, has_transfers_, price > kPriceWhenFull,
                              now)
                  ? bits
                  : 0;
@@ -48,7 +48,7 @@ class RefusedClasses {
   // others or transfers keep the link full, only its return can tell whether it fits by now.
   class Class {
    public:
-    bool lacks_room(const Volume& so_far, double main_part, bool is_full, Instant now) {
+    bool lacks_room(const Volume& so_far, double main_part, bool has_transfers, bool is_full, Instant now) {
       const Volume lately = so_far - std::exchange(so_far_, so_far);
       const bool is_refused = lately.refused > kHeededShare * std::max(lately.offered, 0.0);
       // Bursts that lose much count together, though pauses part them.
@@ -63,8 +63,9 @@ class RefusedClasses {
         is_named_ = true;
         needed_ = now;
       }
-      if (is_refused || lately.offered > main_part) needed_ = now;
-      if (is_named_ && now >= needed_ + hold_) {
+      if (is_refused) needed_ = now;
+      if (lately.offered > main_part) dominant_ = now;
+      if (is_named_ && now >= (has_transfers ? needed_ : std::max(needed_, dominant_)) + hold_) {
         is_named_ = false;
         returned_ = now;
       }
@@ -86,6 +87,7 @@ class RefusedClasses {
     Instant overloaded_ = Instant::min();
     Instant flooded_ = Instant::min();
     Instant needed_{};
+    Instant dominant_{};
     Instant returned_ = Instant::min();
     Duration hold_{};
   };
@@ -93,14 +95,14 @@ class RefusedClasses {
   // Where giving way helps, it soon ends both the queue and the refusals.
   void look_for_transfers(const Volume& lately, double queued_bytes, double price, Instant now) {
     constexpr Duration kTimeToHelp = 1500ms;
-    constexpr double kRiseToHelp = 0.25;
+    constexpr double kRiseToHelp = 0.5;
     const Carriage carriage{lately.offered - lately.refused, lately.refused};
     if (told_ == 0 || queued_bytes <= 2 * kUsualDatagram || !carriage.is_responsive()) {
       stands_since_ = now;
       price_then_ = price;
     }
-    has_transfers_ = now > stands_since_ + kTimeToHelp &&
-                     (has_transfers_ || lately.refused > 0 || price > price_then_ + kRiseToHelp);
+    has_transfers_ = now > stands_since_ && (has_transfers_ || price > price_then_ + kRiseToHelp ||
+                                             (now > stands_since_ + kTimeToHelp && lately.refused > 0));
   }
 
   static unsigned bit_of(TrafficClass traffic_class) { return 1U << raw(traffic_class); }

@@ -41,6 +41,9 @@ class TrialTurns {
     const Duration wait = std::clamp<Duration>((switched_ - troubled_since_) / 4, 1s, kLongestWait);
     return now - switched_ >= wait * (1 + draw / 2) && kShareForTrials * endured_ >= risk;
   }
+  bool has_been_troubled_since(Instant time, Instant now) const {
+    return troubled_since_ <= time && now <= last_loss_ + kCalm;
+  }
   Instant switched() const { return switched_; }
   bool is_trial() const { return is_trial_; }
   // The bytes lost since the last switch or calm.
