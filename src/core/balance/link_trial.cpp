@@ -69,7 +69,8 @@ bool LinkTrial::was_graded(Instant now) const { return now < last_graded_ + kGra
 
 // TCP loses a little on any link, so only a grade that came with the trouble may be blamed for that.
 bool LinkTrial::is_suspected(const LossGauge& gauge, const Carriage& loss, Instant now) const {
-  return gauge.is_graded() || (was_graded(now) && (!loss.is_responsive() || turns_.has_been_troubled_since(last_graded_, now)));
+  return gauge.is_graded() ||
+         (was_graded(now) && (!loss.is_responsive() || turns_.has_been_troubled_since(last_graded_, now)));
 }
 
 // A loss that has only just begun may be the doing of the link's other end, or of a link that left before it.
@@ -238,10 +239,14 @@ void LinkTrial::leave(const Scene& scene, Losses lost_in_series, Instant now) {
 bool LinkTrial::may_be_last_resort(const Scene& scene, Instant now) const {
   const LossGauge& gauge = scene.meter.gauge;
   const Carriage& own = gauge.present();
-  const bool harms = gauge.is_harmful() && own.delivered > kLeastTraffic && now > turns_.switched() + kSettling;
+  const bool harms =
+      gauge.is_harmful() && own.delivered > kLeastTraffic && now > turns_.switched() + kSettling;
   const Overrun culprit = scene.board.fact_of(last_resort_culprit_);
-  const bool has_room = culprit.is_over && culprit.room > std::max<double>(own.offered(), scene.board.fact_of(scene.map.far_end).delivered);
-  return last_resort_wait_ == 0s || now >= last_resort_changed_ + (harms || has_room ? last_resort_wait_ : kLongestWait);
+  const bool has_room =
+      culprit.is_over &&
+      culprit.room > std::max<double>(own.offered(), scene.board.fact_of(scene.map.far_end).delivered);
+  return last_resort_wait_ == 0s ||
+         now >= last_resort_changed_ + (harms || has_room ? last_resort_wait_ : kLongestWait);
 }
 
 // A last resort also moves explicit paths, and the other direction. It is one only while that harms nobody.

@@ -27,7 +27,9 @@ void LossTeller::note(const LinkMeter& meter, bool may_leave, double wanted, Ins
     const bool begins = !was_losing;
     if (begins) load_before_ = loads_.front();
     // The end of its traffic is no measure of the link.
-    if (begins || (meter.log.covers(1) && meter.log.offered_rate(1) > present.delivered && present.lost > when_full_.lost / 2)) when_full_ = present;
+    if (begins || (meter.log.covers(1) && meter.log.offered_rate(1) > present.delivered &&
+                   present.lost > when_full_.lost / 2))
+      when_full_ = present;
     last_loss_ = now;
   }
   when_full_.delivered = std::max(when_full_.delivered, present.delivered);
@@ -42,11 +44,13 @@ void LossTeller::note(const LinkMeter& meter, bool may_leave, double wanted, Ins
       .lost = static_cast<float>(present.lost),
       .room = static_cast<float>(std::max(rate - (is_over ? present.delivered : load_before_), 0.0)),
       .has_shrunk = may_leave || (!is_over && meter.seems_shrunk())};
-  // TCP that fills a link loses a little again and again, so that waits its turn like any renewal, unless a trial may rest on it.
+  // TCP that fills a link loses a little again and again, so that waits its turn like any renewal, unless a
+  // trial may rest on it.
   const bool was_over = !told_ || told_->is_over;
   const bool is_owed = is_over != was_over && (is_over || !present.is_responsive());
   if (wanted > 0 || may_leave) trial_until_ = now + kTimeOfATrial;
-  if ((!told_ || is_outdated_by(fact, gauge, now)) && (is_owed || now < trial_until_ || fact.has_shrunk || allowance_.spend(now))) {
+  if ((!told_ || is_outdated_by(fact, gauge, now)) &&
+      (is_owed || now < trial_until_ || fact.has_shrunk || allowance_.spend(now))) {
     told_ = fact;
     told_at_ = now;
   }

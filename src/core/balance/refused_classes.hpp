@@ -22,10 +22,8 @@ class RefusedClasses {
     const Volume lately = all - std::exchange(all_, all);
     look_for_transfers(lately, reading.queued_bytes, price, now);
     const auto bits_if_short = [&](Class& each, const Volume& bytes, unsigned bits) {
-      return each.lacks_room(bytes, lately.offered / 2, has_transfers_, price > kPriceWhenFull,
-                             now)
-                 ? bits
-                 : 0;
+      return each.lacks_room(bytes, lately.offered / 2, has_transfers_, price > kPriceWhenFull, now) ? bits
+                                                                                                     : 0;
     };
     const std::uint8_t named =
         bits_if_short(expedited_, expedited, bit_of(TrafficClass::kExpedited)) |
