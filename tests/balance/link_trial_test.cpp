@@ -148,6 +148,15 @@ TEST_F(LinkOnTrial, AHarmfulGradeMakesALastResortUntilItEnds) {
   EXPECT_FALSE(is_out());
 }
 
+TEST_F(LinkOnTrial, OneThatLosesEverythingStaysALastResortThoughItsHeirLosesToo) {
+  direct.grade = 7;
+  direct.rate = 0;
+  run(100ms);
+  others = 8;
+  run(3s);
+  EXPECT_EQ(trial.advice().remedy, Remedy::kLastResort);
+}
+
 TEST(TrialTurns, WaitUntilTenTimesTheRiskIsLostAndGrowRareAsTroubleLasts) {
   const Address link{RouterId{1}, PortNumber{1}};
   TrialTurns turns;

@@ -21,7 +21,7 @@ class GuardedQueue {
       for (due_ += load; due_ >= 1; --due_) {
         const bool is_light = static_cast<int>(random_() % 10) < light_in_ten;
         const bool drops =
-            pie_.judge(queued_, false, is_light && share_.fits(kPacket, sent_)) == QueueVerdict::kDrop;
+            pie_.judge(queued_, false, share_.fits(is_light, kPacket, sent_)) == QueueVerdict::kDrop;
         light_dropped += drops && is_light ? 1 : 0;
         dropped += drops ? 1 : 0;
         queued_ += drops ? 0 : kPacket;

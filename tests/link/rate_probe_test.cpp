@@ -139,7 +139,8 @@ std::ptrdiff_t lost_on_uplinks_with_no_queue(std::uint64_t seed, const ProbeOrde
 }
 
 TEST(RateProbe, CostsNextToNothingOnANearlyFullUplinkWithNoQueue) {
-  EXPECT_LE(lost_beside_probes({.delay = 80ms, .mbps = 6, .queue = 5ms}, 5, 4), 1);
+  EXPECT_EQ(lost_beside_probes({.delay = 80ms, .mbps = 6, .queue = 5ms}, 5, 4), 0);
+  EXPECT_EQ(lost_on_uplinks_with_no_queue(1), 0);
   std::ptrdiff_t lost = 0;
   for (std::uint64_t seed = 1; seed <= 5; ++seed) lost += lost_on_uplinks_with_no_queue(seed);
   EXPECT_LE(lost, 20);

@@ -240,7 +240,7 @@ bool LinkTrial::may_be_last_resort(const Scene& scene, Instant now) const {
   const LossGauge& gauge = scene.meter.gauge;
   const Carriage& own = gauge.present();
   const bool harms =
-      gauge.is_harmful() && own.delivered > kLeastTraffic && now > turns_.switched() + kSettling;
+      gauge.is_harmful() && gauge.traffic() > kLeastTraffic && now > turns_.switched() + kSettling;
   const Overrun culprit = scene.board.fact_of(last_resort_culprit_);
   const bool has_room =
       culprit.is_over &&
@@ -251,7 +251,8 @@ bool LinkTrial::may_be_last_resort(const Scene& scene, Instant now) const {
 
 // A last resort also moves explicit paths, and the other direction. It is one only while that harms nobody.
 void LinkTrial::choose_remedy(const Scene& scene, const Rise& rise, Instant now) {
-  if (advice_.remedy == Remedy::kLastResort && rise.culprit) {
+  const bool harms_heirs = rise.lost > scene.meter.gauge.likely_harm() * rise.offered;
+  if (advice_.remedy == Remedy::kLastResort && harms_heirs) {
     advice_.remedy = Remedy::kDearer;
     last_resort_culprit_ = *rise.culprit;
     const bool has_failed = now < std::exchange(last_resort_changed_, now) + kTrialTime;
@@ -261,12 +262,13 @@ void LinkTrial::choose_remedy(const Scene& scene, const Rise& rise, Instant now)
   const LossGauge& gauge = scene.meter.gauge;
   const Duration age = now - absence_.since;
   const bool has_collapsed = gauge.present().delivered < absence_.before.delivered / 2;
+  const bool have_prices_acted = gauge.present().offered() < absence_.before.offered() / 2;
   const bool has_lasted =
-      (age < kLasting && !absence_.was_steered) ||
+      (age < kLasting && (!absence_.was_steered || have_prices_acted)) ||
       gauge.readings_with_loss() >= (has_collapsed ? kReadingsToCollapse : kReadingsToPrice);
   const bool still_fails =
       gauge.loses_now() && !gauge.present().is_responsive() && age >= kSettling / 2 && has_lasted;
-  if (advice_.remedy == Remedy::kDearer && !rise.culprit && may_be_last_resort(scene, now) &&
+  if (advice_.remedy == Remedy::kDearer && !harms_heirs && may_be_last_resort(scene, now) &&
       (still_fails || gauge.is_harmful() || is_other_end_unaware(scene, now))) {
     advice_.remedy = Remedy::kLastResort;
     last_resort_changed_ = now;

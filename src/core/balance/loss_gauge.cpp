@@ -25,7 +25,11 @@ double harm_of(unsigned loss_grade, Duration round_trip) {
 bool LossGauge::is_harmful() const { return harm_ >= kSlightHarm; }
 
 void LossGauge::note(const DeliveryLog& log, unsigned loss_grade) {
-  if (log.covers(0)) harm_ = harm_of(loss_grade, log.latest().round_trip);
+  if (log.covers(0)) {
+    harm_ = harm_of(loss_grade, log.latest().round_trip);
+    // A short link has time for twice as many tries.
+    likely_harm_ = log.latest().round_trip < 125ms ? harm_ * harm_ : harm_;
+  }
   if (!log.covers(kGlance)) {
     present_.lost = 0;
     spell_ = 0;
@@ -44,19 +48,17 @@ void LossGauge::note(const DeliveryLog& log, unsigned loss_grade) {
       spell_ > 0 && calm_ <= kGlance && glance.delivered > (1 - kChange) * present_.delivered;
   spell_ = loses ? spell_ + 1 : goes_on ? spell_ : 0;
 
-  const double offered = log.offered_rate(kGlance);
-  most_offered_ = spell_ > 0 ? std::max(most_offered_, offered) : 0;
-  has_eased_ = offered < kEasedShare * most_offered_ || (has_eased_ && spell_ > 0);
+  traffic_ = log.offered_rate(kGlance);
+  most_offered_ = spell_ > 0 ? std::max(most_offered_, traffic_) : 0;
+  has_eased_ = traffic_ < kEasedShare * most_offered_ || (has_eased_ && spell_ > 0);
   is_relieved_ = log.offered_rate(2) <= glance.delivered;
 
   present_ = log.outcome(std::clamp(spell_, kGlance, kSteadySpan));
   // The mean is steadier, and the glance knows sooner of a change.
   if (std::abs(glance.offered() - present_.offered()) > kChange * present_.offered()) present_ = glance;
   if (spell_ == 0) present_.lost = 0;
-  // A short link has time for twice as many tries.
   if (is_harmful() && present_.delivered > kLeastTraffic / 2)
-    present_.lost =
-        std::max(present_.lost, (reading.round_trip < 125ms ? harm_ : 1) * harm_ * present_.delivered);
+    present_.lost = std::max(present_.lost, likely_harm_ * present_.delivered);
 
   if (!log.covers(kSteadySpan)) return;
   const double steady = log.outcome(kSteadySpan).delivered;

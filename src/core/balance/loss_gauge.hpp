@@ -22,9 +22,12 @@ class LossGauge {
   // It is offered no more than it delivers, and only its backlog is left.
   bool is_relieved() const { return is_relieved_; }
   bool is_graded() const { return harm_ > 0; }
-  // The share that repair would leave of any traffic, however little.
+  // The share that repair would leave of any traffic, however little: at worst, and most likely.
   double harm() const { return harm_; }
+  double likely_harm() const { return likely_harm_; }
   bool is_harmful() const;
+  // What it is offered, even if it delivers none of it.
+  double traffic() const { return traffic_; }
   // What it delivered before its present loss. TCP offers only what it gets.
   double former_traffic() const { return former_traffic_; }
 
@@ -35,7 +38,9 @@ class LossGauge {
   double most_offered_ = 0;  // In this spell.
   bool has_eased_ = false;
   bool is_relieved_ = false;
+  double traffic_ = 0;
   double harm_ = 0;
+  double likely_harm_ = 0;
   double former_traffic_ = 0;
 };
 

@@ -144,10 +144,9 @@ bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
     return false;
   }
   if (!queue.is_guarded) return true;
-  const bool is_light =
-      queue.light_flows.include(record.payload, queue.stream.queue_delay(context_.now), context_.now) &&
-      queue.light_share.fits(record.header.size,
-                             queue.stream.bundler().bytes_closed() - queue.stream.queued_bytes());
+  const bool is_light = queue.light_share.fits(
+      queue.light_flows.include(record.payload, queue.stream.queue_delay(context_.now), context_.now),
+      record.header.size, queue.stream.bundler().bytes_closed() - queue.stream.queued_bytes());
   const QueueVerdict verdict = (is_light ? queue.is_closed : queue.is_overfull)
                                    ? QueueVerdict::kDrop
                                    : queue.pie.judge(queue.stream.queued_bytes() + queue.bytes_elsewhere,

@@ -443,7 +443,7 @@ TEST(Room, AnOverloadOfOtherTrafficSendsNoSlightlyLossyLinksTrafficToAThinWay) {
   expect_no_loss(story, 0s);
 }
 
-double loss_after_dips_of_a_lossy_links_way_round(std::uint64_t seed) {
+double loss_after_dips_of_a_lossy_links_way_round(std::uint64_t seed, Duration span) {
   LoadStory story =
       triangle({kA, kB, 10, kStated, 10, 100ms}, 10, kStated, {{0s, Offer{0, 5}}, {5s, SetLoss{0, 0.5}}});
   for (int dip = 0; dip < 3; ++dip) {
@@ -451,13 +451,13 @@ double loss_after_dips_of_a_lossy_links_way_round(std::uint64_t seed) {
     story.steps.push_back({10500ms + dip * 5s, SetRate{2, 10}});
   }
   story.seed = seed;
-  return loss_after(story, 2s, 3s);
+  return loss_after(story, 2s, span);
 }
 
 TEST(Room, ALossyLinkIsMostlyLeftInTimeAfterItsWayRoundHasDippedRepeatedly) {
   int late = 0;
   for (std::uint64_t seed = 1; seed <= 10; ++seed)
-    late += loss_after_dips_of_a_lossy_links_way_round(seed) > kMostLoss ? 1 : 0;
+    late += loss_after_dips_of_a_lossy_links_way_round(seed, 3s) > kMostLoss ? 1 : 0;
   EXPECT_LE(late, 3);
 }
 
@@ -493,19 +493,16 @@ TEST(Room, StillForgetsAShrunkenLinkIfBothItsRoutersRestartAtOnce) {
 TEST(Room, StillLeavesALossyLinkLateAfterSomeDipsOfItsWayRound) {
   double lost = 0;
   for (std::uint64_t seed = 1; seed <= 400 && lost <= kMostLoss; ++seed)
-    lost = loss_after_dips_of_a_lossy_links_way_round(seed);
-  EXPECT_LT(lost, 0.5);
+    lost = loss_after_dips_of_a_lossy_links_way_round(seed, 5s);
+  EXPECT_LT(lost, 0.3);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
 }
 
-// One run in 70 fails: a probe makes the link slow down, and it is costed out for a few seconds.
-TEST(Room, StillCostsOutAShrunkenLinkThatAPairNeedsNowAndThen) {
+// A probe that made the link slow down once got it costed out, in one run of 70.
+TEST(Room, NeverCostsOutAShrunkenLinkThatAPairNeeds) {
   LoadStory story = pair_that_needs_its_shrunken_link();
-  double lost = 0;
-  for (story.seed = 38; story.seed <= 600 && lost <= kMostLoss; ++story.seed)
-    lost = loss_after(story, 5s, 15s);
-  EXPECT_LT(lost, 0.1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
+  for (story.seed = 38; story.seed <= 137; ++story.seed)
+    EXPECT_LE(loss_after(story, 5s, 15s), kMostLoss) << story.seed;
 }
 
 // One run in six fails.
@@ -522,16 +519,14 @@ TEST(Room, StillSpreadsLateOverSevenWaysOfUnknownRate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
 }
 
-TEST(Room, StillSettlesLateAmongSeveralShrunkenLinks) {
+TEST(Room, SettlesAmongSeveralShrunkenLinks) {
   LoadStory story = legacy(2, {{kA, kB, 12}, {kA, kB, 3, kStated, 11}, {kA, kB, 3, kStated, 12}},
                            {{0s, Offer{0, 5}}, {2s, SetRate{0, 2.8}}, {6s, SetRate{1, 1.3}}});
   story.modes[kA] = Mode::kMultipath;
   double lost = 0;
   for (story.seed = 1; story.seed <= 10; ++story.seed) lost += loss_after(story, 5s, 10s) / 10;
-  // One run in ten fails.
-  for (; story.seed <= 200 && lost <= kMostLoss; ++story.seed) lost = loss_after(story, 5s, 10s) / 10;
-  EXPECT_LT(lost, 0.02);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
+  for (; story.seed <= 50 && lost <= kMostLoss; ++story.seed) lost = loss_after(story, 5s, 10s) / 10;
+  EXPECT_LE(lost, kMostLoss) << story.seed - 1;
 }
 
 TEST(Room, ASlightLossSendsNoTrafficToAWayOfUnknownRate) {

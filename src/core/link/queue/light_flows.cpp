@@ -5,14 +5,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/link/base/link_constants.hpp"
+
 namespace plantain {
 
-bool LightShare::fits(std::size_t packet_bytes, std::uint64_t bytes_sent) {
+bool LightShare::fits(bool is_light, std::size_t packet_bytes, std::uint64_t bytes_sent) {
   constexpr double kLargestShare = 0.75;
-  const double earned =
-      kLargestShare * static_cast<double>(bytes_sent - std::exchange(bytes_sent_, bytes_sent));
-  credit_ = std::clamp(credit_ + earned - static_cast<double>(packet_bytes), -kMostCredit, kMostCredit);
-  return credit_ >= 0;
+  constexpr double kMostCredit = 16 * kUsualDatagram;
+  const std::uint64_t sent = bytes_sent - std::min(std::exchange(bytes_sent_, bytes_sent), bytes_sent);
+  credit_ += kLargestShare * static_cast<double>(sent) - (is_light ? static_cast<double>(packet_bytes) : 0);
+  credit_ = std::clamp(credit_, -kMostCredit, kMostCredit);
+  return is_light && credit_ >= 0;
 }
 
 bool LightFlows::include(ByteView packet, Duration wait, Instant now) {

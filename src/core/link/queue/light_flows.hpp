@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "common/base/time.hpp"
-#include "core/link/base/link_constants.hpp"
 #include "core/wire/ip_version.hpp"
 
 namespace plantain {
@@ -13,14 +12,12 @@ namespace plantain {
 // Whether light flows leave heavy ones a fair part of what a queue sends. If not, they are the overload.
 class LightShare {
  public:
-  // For each packet of a light flow. `bytes_sent` is the queue's, since any time.
-  bool fits(std::size_t packet_bytes, std::uint64_t bytes_sent);
+  // For each packet while the queue is guarded. `bytes_sent` is the queue's, since any time.
+  bool fits(bool is_light, std::size_t packet_bytes, std::uint64_t bytes_sent);
 
  private:
-  static constexpr double kMostCredit = 8 * kUsualDatagram;
-
-  std::uint64_t bytes_sent_ = 0;
-  double credit_ = kMostCredit;
+  std::uint64_t bytes_sent_ = UINT64_MAX;
+  double credit_ = 0;
 };
 
 class LightFlows {

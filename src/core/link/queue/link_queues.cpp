@@ -40,7 +40,9 @@ void LinkQueues::limit_datagram_size(std::size_t size) {
 void LinkQueues::review(double rate, std::uint64_t repairs_so_far) {
   size_datagrams(rate);
   for_each([](ClassQueue& queue) {
-    if (!queue.is_guarded) queue.light_flows.forget();
+    if (queue.is_guarded) return;
+    queue.light_flows.forget();
+    queue.light_share = {};
   });
   line_.review(std::exchange(repairs_, repairs_so_far) != repairs_so_far);
 }
