@@ -25,13 +25,21 @@ constexpr Duration kBetweenRestingBeats = 1s;
 constexpr Duration kRestingBeatIsMissed = 1250ms;
 constexpr Duration kPulsesKeepSession = 2s;
 constexpr Duration kShowDigestInterval = 1s;
+// No packet that the neighbour delivered before then can still come back (rule P3).
+constexpr Duration kLongDown = 2s;
 
 }  // namespace
 
 Adjacency::Adjacency(PortContext& context, const PortSettings& settings, Instant now)
     : context_(context), report_{.settings = settings, .since = now} {}
 
-std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endpoint& sender, Instant now) {
+std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endpoint& sender, Instant now,
+                                                  const std::optional<IpAddress>& reached) {
+  // Rule S1. Neither end names the other, and it was meant for whoever has some other address.
+  if (settings().goes_by_address() && hello.sent_to && reached && hello.sent_to != reached) {
+    if (!session_) report_.cause = LinkCause::kRelayed;
+    return Rejection::kRelayed;
+  }
   // A neighbour back from a pause answers the offers that waited for it, oldest first (rule S7).
   if (session_ && hello.stage != HelloStage::kOffer &&
       hello.sender.nonce == session_->channel.remote().nonce &&
@@ -40,8 +48,11 @@ std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endp
     session_->round_trip = std::min(session_->round_trip, round_trip);
     session_->flooder.on_handshake(round_trip);
   }
-  const Handshake::Outcome outcome =
+  Handshake::Outcome outcome =
       handshake_.receive(hello, session_ ? &session_->channel.remote() : nullptr, carrier_, now);
+  if (outcome.reply)
+    outcome.reply->was_long_down =
+        !session_ && report_.neighbor != RouterId::kNone && now >= since() + kLongDown;
   if (outcome.reply && hello.stage != HelloStage::kConfirm) send_hello(*outcome.reply, sender);
   if (session_ && session_->key_check.hear(hello, session_->channel.local())) return std::nullopt;
   if (outcome.is_from_twin) {
@@ -55,7 +66,7 @@ std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endp
 
 void Adjacency::send_hello(const Hello& hello, std::optional<Endpoint> to) {
   Hello whole = hello;
-  whole.database_digest = std::max<std::uint64_t>(context_.database.digest(), 1);  // An empty one's is 0.
+  whole.database_digest = context_.database.digest();
   send(Channel::kControl, encode_hello(whole, keys_.front()), to);
 }
 
@@ -90,6 +101,8 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
               Whereabouts(sender, settings().roams, std::exchange(sightings_, {})),
               Flooder(timers.beat, outcome.round_trip), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
+  session_->was_long_down = hello.was_long_down;
+  if (hello.stage == HelloStage::kAnswer) session_->channel.veil();
   session_->show_digest_at = now + kShowDigestInterval;
   if (outcome.early_keys) session_->agreement.begin_with(*outcome.early_keys);
   session_->channel.use(session_->agreement.ciphers(now));
@@ -304,7 +317,9 @@ void Adjacency::set_carrier(bool present, Instant now) {
 void Adjacency::hear_verdict(const LinkVerdict& verdict, Instant now) {
   if (!session_ || verdict.epoch != session_->channel.session()->epoch) return;
   const bool was_silent = standing_.liveness() >= Liveness::kSilent || status() == LinkStatus::kSuspect;
+  const bool was_withdrawn = standing_.is_withdrawn();
   standing_.hear(verdict, now);
+  context_.ports_changed |= standing_.is_withdrawn() != was_withdrawn;
   session_->findings.hear(verdict, now);
   if (was_silent && standing_.liveness() == Liveness::kAlive) session_->flooder.resend_unacknowledged();
 }
@@ -327,8 +342,8 @@ bool Adjacency::is_suspect(Instant now) {
   const bool is_known = back && back->condition == LinkCondition::kSuspect;
   session_->findings.note_far_alarm(is_known && context_.trust.has_seen_stalls(now),
                                     now + context_.settings.timers.suspect);
-  const bool becomes_so =
-      now >= end_of_hesitation() || (!is_known && context_.trust.believes(context_.settings.id, link, now));
+  const bool becomes_so = standing_.is_withdrawn() || now >= end_of_hesitation() ||
+                          (!is_known && context_.trust.believes(context_.settings.id, link, now));
   session_->proof = becomes_so ? proof : FailureProof::kNone;
   return becomes_so;
 }
@@ -727,7 +742,7 @@ LinkTerms Adjacency::terms() const {
 }
 
 std::optional<AdvertLink> Adjacency::advertised() const {
-  if (status() < LinkStatus::kUp) return std::nullopt;
+  if (status() < LinkStatus::kUp || standing_.is_withdrawn()) return std::nullopt;
   LinkCondition condition = settings().drained ? LinkCondition::kDrained : LinkCondition::kClean;
   // There is one condition for a link, so either end's drain shows as one more degree of loss.
   const bool is_drained = settings().drained || session_->neighbor.drained;

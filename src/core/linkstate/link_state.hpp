@@ -27,7 +27,8 @@ class LinkState {
 
   LinkState(RouterSettings settings, SequenceHints hints, LinkStateShell& shell, Instant now);
 
-  void receive(ByteView datagram, const Endpoint& sender, Instant now);
+  void receive(ByteView datagram, const Endpoint& sender, Instant now,
+               const std::optional<IpAddress>& reached = {});
   void receive_pulse(ByteView datagram, const Endpoint& sender, Instant arrived, Instant now);
   void look_for_pulses(Instant now);
   void set_carrier(PortNumber port, bool present, Instant now);
@@ -77,9 +78,11 @@ class LinkState {
   bool has_duplicate_id(Instant now) const;
 
  private:
-  std::optional<Rejection> dispatch(ByteView datagram, const Endpoint& sender, Instant now);
+  std::optional<Rejection> dispatch(ByteView datagram, const Endpoint& sender, Instant now,
+                                    const std::optional<IpAddress>& reached);
   std::optional<Rejection> dispatch_hello(const DatagramHeader& header, ByteView datagram,
-                                          const Endpoint& sender, Instant now);
+                                          const Endpoint& sender, Instant now,
+                                          const std::optional<IpAddress>& reached);
   void take_received(Adjacency& from);
   void note_no_news(AdvertKey key, AdvertVersion version, Adjacency& from) const;
   void store(const Advert& advert, const Adjacency* from);
@@ -97,6 +100,7 @@ class LinkState {
   void schedule_beat(bool on_beat, Instant now);
   bool has_slices() const { return originator_.is_laying_out() || tombstones_.has_work(); }
   bool has_just_stopped(const Adjacency& port, Instant now) const;
+  bool is_shut_out(Instant now) const;
   void describe_links(Instant now);
   void note_table_size(const Advert& first_part);
   void apply_port_settings(Instant now);
@@ -109,6 +113,7 @@ class LinkState {
   absl::btree_set<PortNumber> in_service_;  // Advertised, or restarting since they were.
   absl::btree_set<PortNumber> long_up_;     // At some time in this life.
   bool has_lived_before_;
+  bool is_shut_out_ = false;  // It has started, and its only sessions carry no data.
   absl::btree_set<PortNumber> short_links_;
   Instant next_measuring_{};
   std::size_t unsettled_links_ = 0;  // Coming up, or up ahead of the prefixes.

@@ -14,6 +14,7 @@
 #include "daemon/igp/igp_agent.hpp"
 #include "daemon/ports/udp_control_underlay.hpp"
 #include "daemon/process/watched_step.hpp"
+#include "runtime/udp/strand_sources.hpp"
 
 namespace plantain {
 namespace {
@@ -33,6 +34,8 @@ enum Source : Poller::Sources {
 constexpr Duration kLateTurn = 2ms;
 // For packets that neighbours sent before they heard that this router is leaving.
 constexpr Duration kLinger = 50ms;
+constexpr Duration kLingerBeyondRoundTrip = 25ms;
+constexpr Duration kLongestLinger = 350ms;
 // Between two beats: a sixth of a stock socket buffer, which each datagram costs more than its size.
 constexpr std::size_t kMuchJunk = 64 << 10;
 constexpr std::size_t kSocketBytesPerDatagram = 768;
@@ -40,7 +43,8 @@ constexpr Duration kJunkMemory = 10s;
 constexpr Duration kStrangersInterval = 10ms;
 
 DataPlaneSettings data_plane_settings(const RouterConfig& config, const CustomerSide& customers,
-                                      const ControlUnderlay& control) {
+                                      const ControlUnderlay& control,
+                                      std::shared_ptr<const StrandSources> sources) {
   const int pulse_socket = control.descriptor(Channel::kData, Origin::kNeighbor);
   DataPlaneSettings settings{.listen = config.listen,
                              .workers = config.workers,
@@ -48,7 +52,8 @@ DataPlaneSettings data_plane_settings(const RouterConfig& config, const Customer
                              .udp_gro = config.udp_gro,
                              .udp_gso = config.udp_gso,
                              .batching = config.batching,
-                             .is_beside_igp = config.igp.has_value()};
+                             .is_beside_igp = config.igp.has_value(),
+                             .strand_sources = std::move(sources)};
   const AccessConfig& access = config.access;
   if (access.listen) settings.access = {*access.listen, access.peer, access.bundle, access.allow_remote};
   if (customers.device()) settings.tun = {customers.device(), access.tun_prefixes};
@@ -96,8 +101,10 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& fo
       listen_(config.listen),
       interfaces_(config.interfaces),
       sockets_(open_underlay(config, wiring), config.router.ports),
-      customers_(config),
-      data_(data_plane_settings(config, customers_, underlay_), wiring.rewire_worker),
+      succession_(config, wiring.outlives_restarts),
+      customers_(config, succession_),
+      strand_sources_(config.igp ? std::make_shared<StrandSources>() : nullptr),
+      data_(data_plane_settings(config, customers_, underlay_, strand_sources_), wiring.rewire_worker),
       state_(folder),
       recorder_(config.router.id, plane_, data_, now_),
       on_event_(wiring.on_event),
@@ -154,6 +161,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   const bool at_beat = now_ >= plane_.next_beat();
   if (at_beat) beat_lateness_.add(now_ - plane_.next_beat());
   watch_workers();
+  succession_.keep(customers_.device().get(), data_.all_read_until(), now_);
   if (igp_agent_) igp_agent_->show_life(data_.overdue(now_), now_);
   underlay_.begin_turn(now_, at_beat);
   read_datagrams(ready, at_beat);
@@ -194,17 +202,17 @@ void Router::watch_workers() {
 }
 
 void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
-  const auto receive = [this](ByteView datagram, const Endpoint& sender) {
-    plane_.receive(datagram, sender, now_);
+  const auto receive = [this](const ReceivedMessage& message) {
+    plane_.receive(message.bytes, message.sender, now_, message.destination);
   };
   if ((ready & kControlSocket) || (at_beat && now_ - plane_.next_beat() > kLateTurn)) {
-    sockets_.read(Channel::kControl, receive);
+    sockets_.read_messages(Channel::kControl, Origin::kNeighbor, receive);
   }
   if (now_ >= plane_.next_look() || (at_beat && sockets_.has_roaming_neighbor())) read_pulses();
   if (at_beat || (ready & kBeatSocket)) read_beats(at_beat);
   if (ready & kStrangers) {
     for (const Channel channel : {Channel::kControl, Channel::kBeat})
-      sockets_.read(channel, receive, Origin::kStranger);
+      sockets_.read_messages(channel, Origin::kStranger, receive);
   }
   pace_strangers(ready & kStrangers);
 }
@@ -235,10 +243,10 @@ void Router::pace_strangers(bool were_read) {
 
 // Beats can wait for the next beat, but junk that waited with them would fill the socket and shut them out.
 void Router::read_beats(bool at_beat) {
-  sockets_.read(Channel::kBeat, [this](ByteView datagram, const Endpoint& sender) {
+  sockets_.read_messages(Channel::kBeat, Origin::kNeighbor, [this](const ReceivedMessage& message) {
     refused_ = false;
-    plane_.receive(datagram, sender, now_);
-    if (refused_) junk_bytes_ += datagram.size() + kSocketBytesPerDatagram;
+    plane_.receive(message.bytes, message.sender, now_, message.destination);
+    if (refused_) junk_bytes_ += message.bytes.size() + kSocketBytesPerDatagram;
   });
   if (!at_beat) return;
   if (std::exchange(junk_bytes_, 0) >= kMuchJunk) junk_until_ = now_ + kJunkMemory;
@@ -300,9 +308,11 @@ void Router::begin_stopping() {
 void Router::leave() {
   inbox_->close();
   prober_.give_up();
+  data_.leave_device_unread();
+  const Duration round_trip = settling_time() - settings().timers.settling();
   plane_.leave(now_);  // With no advance(), so that forwarding keeps its sessions while it lingers.
   sockets_.flush();
-  const Instant end = now_ + kLinger;
+  const Instant end = now_ + std::clamp(round_trip + kLingerBeyondRoundTrip, kLinger, kLongestLinger);
   while (underlay_.next_due() < end) {
     std::this_thread::sleep_until(underlay_.next_due());
     now_ = std::chrono::steady_clock::now();
@@ -315,7 +325,7 @@ void Router::leave() {
 void Router::change_settings(RouterSettings settings) {
   settings.drained |= stop_.has_value();
   settings.prefixes_drained |= stop_.has_value();
-  settings.prefixes = customers_.prefixes();
+  settings.prefixes = igp_ ? igp_->without_moved(customers_.prefixes()) : customers_.prefixes();
   interfaces_.fill_in(settings.ports);
   plane_.reconfigure(with_presumed_drains(std::move(settings)), path_settings_, now_);
   sockets_.set_ports(plane_.settings().ports);  // Only now, since a removed port says goodbye.
@@ -359,14 +369,16 @@ void Router::set_trial_end(Instant end) {
 }
 
 void Router::follow_igp(std::shared_ptr<const IgpState> state) {
+  const bool has_same_prefixes = igp_->moved == state->moved;
   igp_ = std::move(state);
+  igp_->set_sources(*strand_sources_);
   customers_.avoid(igp_->is_detour);
   interfaces_.set_names(igp_->interfaces());
   interfaces_.look_up();
   RouterSettings next = settings();
   next.ports = igp_->port_settings();
   interfaces_.fill_in(next.ports);
-  if (next.ports == settings().ports) return;
+  if (next.ports == settings().ports && has_same_prefixes) return;
   change_settings(std::move(next));
   update_carrier();
 }
