@@ -136,34 +136,39 @@ bool LinkTrial::has_own_cause(const Scene& scene, Instant now) {
          !awaits_prices();
 }
 
+// A link before or after a graded one may be losing its traffic.
+LinkTrial::Series LinkTrial::loss_in_series(const Scene& scene, Instant now) {
+  Series series;
+  if (scene.meter.gauge.present().delivered <= kLeastTraffic) return series;
+  for (const auto& [link, entry] : scene.board.links()) {
+    const Overrun& fact = entry.fact;
+    if (!is_suspected(scene.meter.gauge, {fact.delivered, fact.lost}, now) ||
+        fact.lost <= kAllowedLoss * fact.delivered || !kin_.is_in_series(scene.map, link))
+      continue;
+    series.lost[link] = fact.lost;
+    const bool was_tried = entry.since < turns_.switched() && now < turns_.switched() + kLongestWait;
+    const double at_stake = fact.lost - (was_tried && unspared_.contains(link) ? unspared_[link] : 0);
+    if (was_tried && at_stake < kLossCoarseness * (fact.delivered + fact.lost)) continue;
+    series.at_stake += at_stake;
+    series.has_lasted |= now - (fact.has_shrunk ? kTrialTime : kLasting) > entry.since;
+  }
+  return series;
+}
+
 void LinkTrial::consider_leaving(const Scene& scene, Instant now) {
   follow_baseline(scene, now);
   advice_.is_needed = scene.is_held_for_failure && (advice_.is_needed || rise_elsewhere(scene, now).culprit);
   const bool is_faulty = may_leave(now) || scene.meter.shrink.falls_short();
   if (!need_ && !is_faulty) return;
 
-  // A link before or after a graded one may be losing its traffic.
   const Carriage& own = scene.meter.gauge.present();
-  bool has_cause = has_own_cause(scene, now);
-  double lost = own.lost;
-  Losses in_series;
-  for (const auto& [link, entry] : scene.board.links()) {
-    const Overrun& fact = entry.fact;
-    if (!is_suspected(scene.meter.gauge, {fact.delivered, fact.lost}, now) ||
-        own.delivered <= kLeastTraffic || fact.lost <= kAllowedLoss * fact.delivered ||
-        !kin_.is_in_series(scene.map, link))
-      continue;
-    in_series[link] = fact.lost;
-    const bool was_tried = entry.since < turns_.switched() && now < turns_.switched() + kLongestWait;
-    const double at_stake = fact.lost - (was_tried && unspared_.contains(link) ? unspared_[link] : 0);
-    if (was_tried && at_stake < kLossCoarseness * (fact.delivered + fact.lost)) continue;
-    lost += at_stake;
-    has_cause |= now - (fact.has_shrunk ? kTrialTime : kLasting) > entry.since;
-  }
+  Series series = loss_in_series(scene, now);
+  const bool has_cause = has_own_cause(scene, now) || series.has_lasted;
+  double lost = own.lost + series.at_stake;
   if (lost <= kAllowedLoss * own.delivered) lost = 0;
   turns_.note(lost, now);
   if (need_ && !ends_need(scene, lost, now)) return;
-  if (has_cause) return leave(scene, std::move(in_series), now);
+  if (has_cause) return leave(scene, std::move(series.lost), now);
   if (!is_faulty && lost == 0) need_.reset();
 }
 
@@ -283,6 +288,20 @@ bool LinkTrial::is_mended(const Scene& scene, Instant now) const {
          !scene.is_held_down && now >= absence_.since + kSettling - kShortestReadingInterval;
 }
 
+double LinkTrial::risk_of_returning(const LossGauge& gauge, const Rise& rise, double spared, bool is_to_share,
+                                    Instant now) const {
+  const Carriage& own = gauge.present();
+  const double capacity = absence_.before.delivered;
+  // It has no more traffic now than its heirs are offered, whatever it had when it left.
+  const double traffic = own.offered() + rise.offered;
+  const double feared = own.delivered > kMargin * capacity
+                            ? spared
+                            : std::min(spared, std::max(traffic - capacity, gauge.harm() * traffic));
+  if (!is_to_share) return feared - rise.lost;
+  const bool is_first = now >= next_sharing_ && now - absence_.rise_since >= kLasting;
+  return is_first ? 0 : std::max(feared - rise.lost, kMargin * rise.lost) * (kTimeForPrices / kSettling);
+}
+
 void LinkTrial::consider_returning(const Scene& scene, const Rise& rise, Instant now) {
   const LossGauge& gauge = scene.meter.gauge;
   const Carriage& own = gauge.present();
@@ -305,23 +324,11 @@ void LinkTrial::consider_returning(const Scene& scene, const Rise& rise, Instant
   const bool undoes = turns_.is_trial() && age < kTimeForPrices && rise.lost < 2 * before.offered() &&
                       rise.lost > (1 + kMargin) * std::max(spared, 0.0) &&
                       (rise.lost - spared) * std::min(age, kTrialTime) > spared * kGlanceTime;
-  bool is_to_share = false;
+  if (!undoes && now - absence_.rise_since < kBurst) return;
+  const bool is_to_share = !undoes && !gauge.is_harmful() && scene.map.edge() != kNoEdge &&
+                           would_draw_steered_traffic(scene.map.graph, scene.map.edge(), scene.map.cost);
   if (!undoes) {
-    const Duration lasted = now - absence_.rise_since;
-    if (lasted < kBurst) return;
-    // It has no more traffic now than its heirs are offered, whatever it had when it left.
-    const double traffic = own.offered() + rise.offered;
-    const double feared =
-        own.delivered > kMargin * before.delivered
-            ? spared
-            : std::min(spared, std::max(traffic - before.delivered, gauge.harm() * traffic));
-    is_to_share = !gauge.is_harmful() && scene.map.edge() != kNoEdge &&
-                  would_draw_steered_traffic(scene.map.graph, scene.map.edge(), scene.map.cost);
-    double risk = feared - rise.lost;
-    if (is_to_share) {
-      const bool is_first = now >= next_sharing_ && lasted >= kLasting;
-      risk = is_first ? 0 : std::max(risk, kMargin * rise.lost) * (kTimeForPrices / kSettling);
-    }
+    const double risk = risk_of_returning(gauge, rise, spared, is_to_share, now);
     // TCP loses little, so a trial would only slow it down.
     if ((absence_.had_transfers && risk > 0) || !turns_.has_turn(scene.map.link, risk, now)) return;
   }

@@ -1,6 +1,6 @@
 // Decides whether one direction of a faulty link is costed out (rule B7). While traffic that the choice can
 // affect is being lost, it tries the other choice now and then, and keeps the one that loses less. Nothing is
-// foreseen: the map only says whose loss may be its doing.
+// foreseen: the map only says whose loss may be its doing. See journal/link-trials.md.
 #pragma once
 
 #include "core/balance/link_kin.hpp"
@@ -64,12 +64,19 @@ class LinkTrial {
     double taken = 0;                // The most by which one delivers more than before.
     std::optional<Address> culprit;  // Whose loss has risen most.
   };
+  // Of the links that share a default route with it.
+  struct Series {
+    Losses lost;
+    double at_stake = 0;  // What its leaving may spare.
+    bool has_lasted = false;
+  };
 
   bool is_suspected(const LossGauge& gauge, const Carriage& loss, Instant now) const;
   void follow_baseline(const Scene& scene, Instant now);
   Rise rise_elsewhere(const Scene& scene, Instant now);
 
   bool has_own_cause(const Scene& scene, Instant now);
+  Series loss_in_series(const Scene& scene, Instant now);
   void consider_leaving(const Scene& scene, Instant now);
   bool is_return_on_trial(Instant now) const;
   bool ends_need(const Scene& scene, double lost, Instant now);
@@ -78,6 +85,8 @@ class LinkTrial {
   bool may_be_last_resort(const Scene& scene, Instant now) const;
   void choose_remedy(const Scene& scene, const Rise& rise, Instant now);
   bool is_mended(const Scene& scene, Instant now) const;
+  double risk_of_returning(const LossGauge& gauge, const Rise& rise, double spared, bool is_to_share,
+                           Instant now) const;
   void consider_returning(const Scene& scene, const Rise& rise, Instant now);
 
   LinkAdvice advice_;
