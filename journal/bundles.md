@@ -23,9 +23,11 @@ They share unstamped and downgraded packets too, or upgrading a router would cos
 
 - **Searches find the lowest ports,** and spare the first link from penalties. So every source used the same two members. Paths are now dealt among the members, in an order for each pair. One pair still uses at most eight.
 - **Any price stamped all of an egress's flows,** the default route's too, which put them on one member. That route's flows now stay unstamped, and it has its dearest member's price.
-- **Detours by single members** took a step meant for a whole link. Twelve members at 87% then delivered 39, 84 and 85% in three rollouts, though those detours were credited only with the difference in price. Without them, over 99.95%. Large flows are still placed on single members.
+- **Detours by single members** took a step meant for a whole link. Twelve members at 87% then delivered 39, 84 and 85% in three rollouts, though those detours were credited only with the difference in price. Without them, over 99.95%.
+  But then a thin member of unstated rate kept its half for good, where 0.10.0 had steered round it. Weighing them by 1/(n - 1)² held for 2, 3, 4 and 8 members, and still gave 56% for twelve. So they stay, with that weight, for up to four.
+  With one of four members a quarter as fast, 99.1% is delivered from 2 s on, where 0.10.0 delivers 99.8%. Large flows are placed on single members of any bundle.
 
-Left: with a legacy end, a flow too large for any member costs the small flows on its member packets, as in plain Linux, since the search's best answer is another member. Detours and classes' paths are searched anew when a bundle's name changes.
+Left: with a legacy end and over four members, small flows stay on a member that is thin or overfilled, as in plain Linux, since the search's best answer is another member. Detours and classes' paths are searched anew when a bundle's name changes.
 `show flow` knows other routers' capacities only as flooded, so it can name the wrong member where all have learnt unequal rates and state none.
 
 ## Capacity

@@ -9,6 +9,17 @@
 
 namespace plantain {
 
+// Whether light flows leave heavy ones a fair part of what a queue sends. If not, they are the overload.
+class LightShare {
+ public:
+  // For each packet while the queue is guarded. `bytes_sent` is the queue's, since any time.
+  bool fits(bool is_light, std::size_t packet_bytes, std::uint64_t bytes_sent);
+
+ private:
+  std::uint64_t bytes_sent_ = UINT64_MAX;
+  double credit_ = 0;
+};
+
 class LightFlows {
  public:
   // Takes any bytes. The packet comes to a queue whose head has waited for `wait`.
