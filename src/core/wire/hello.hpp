@@ -55,6 +55,11 @@ struct Hello {
   bool was_long_down = false;           // The link, at the sender (rule T9).
 };
 
+// 0.9.0 has every capability of 0.10.0, but states no digest.
+constexpr bool is_from_old_release(const Hello& hello) {
+  return hello.database_digest == 0 || (hello.sender.capabilities & kBaseCapabilities) != kBaseCapabilities;
+}
+
 inline constexpr std::uint16_t kMinMtu = 1280;
 
 Bytes encode_hello(const Hello& hello, const SharedKey& key);
