@@ -465,7 +465,8 @@ TEST_F(Edge, AFreshDatagramArrivesInAnyOrderThoughItsLaterFragmentsWereJustDeliv
       for (const auto& delivery : std::exchange(network.deliveries, {}))
         network.inject(ingress, delivery.packet);
       network.run_for(200ms);
-      for (const auto& delivery : network.deliveries) ASSERT_EQ(first_protocol(delivery.packet), IPPROTO_ICMP);
+      for (const auto& delivery : network.deliveries)
+        ASSERT_EQ(first_protocol(delivery.packet), IPPROTO_ICMP);
     } while (std::ranges::next_permutation(order).found);
   }
 }
@@ -476,6 +477,7 @@ TEST_F(Edge, ALaterFragmentThatComesBackWithoutItsFirstIsDropped) {
     ASSERT_THAT(offer(1, piece), ElementsAre(3));
   const Bytes back = delivered();
   network.deliveries.clear();
+  network.run_for(990ms);  // It is forgotten during its wait.
   for (const int ingress : {1, 3}) network.inject(ingress, back);
   network.run_for(200ms);
   EXPECT_THAT(network.deliveries, IsEmpty());
@@ -584,6 +586,17 @@ TEST_F(Restarting, IfItStaysAwayNobodyIsToldThatItIsUnreachable) {
   hear_return(2);
   hear_return(1);
   EXPECT_THAT(network.deliveries, IsEmpty());
+}
+
+TEST_F(Restarting, WhatHasWaitedInVainGoesToNoShorterPrefix) {
+  advertise(2, "0.0.0.0/0");
+  hear_goodbye(1);
+  send(100);
+  network.routers[1].owners.set_standing(RouterId{3}, {});
+  network.install();
+  send(101);
+  EXPECT_THAT(sizes_delivered(), ElementsAre(101));
+  EXPECT_EQ(network.drops(1, PacketDrop::kRestarting), 1U);
 }
 
 TEST_F(Restarting, AReturnedPacketIsKnownHoweverLongItWaited) {

@@ -74,14 +74,21 @@ CustomerEdge::Awaited CustomerEdge::awaited_by(ByteView packet, RouterId egress,
   return lacks_egress && is_egress_coming(table_, destination_of(packet)) ? kRouter : kNothing;
 }
 
-CustomerEdge::Awaited CustomerEdge::awaited_by(ByteView packet) const {
+bool CustomerEdge::awaits_router(ByteView packet) const {
   const RouterId egress = table_.prefixes->egress_for_packet(packet, table_.routes_to_owners());
-  return awaited_by(packet, egress, judge(packet, egress));
+  return awaited_by(packet, egress, judge(packet, egress)) == Awaited::kRouter;
 }
 
+// What has waited for an owner in vain goes to no shorter prefix, and draws no error.
 void CustomerEdge::readmit(ByteView packet, const Send& originate) {
+  const PrefixTable& prefixes = *table_.prefixes;
+  const RouterId egress = prefixes.egress_for_packet(packet, table_.routes_to_owners());
+  const RouterId owner = prefixes.owner_of(destination_of(packet));
+  if (owner != table_.self && !reaches(*table_.routes, owner) &&
+      prefixes.belongs_to_others(destination_of(packet), egress))
+    return refuse(packet, PacketDrop::kRestarting);
   Bytes copy(packet.begin(), packet.end());
-  admit_with_care(copy, table_.prefixes->egress_for_packet(packet, table_.routes_to_owners()), originate);
+  admit_with_care(copy, egress, originate);
 }
 
 void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, const Send& originate) {

@@ -37,7 +37,7 @@ class CustomerEdge {
   }
 
   // For one that was held.
-  Awaited awaited_by(ByteView packet) const;
+  bool awaits_router(ByteView packet) const;
   void readmit(ByteView packet, const Send& originate);
 
   // A packet that has reached its egress.

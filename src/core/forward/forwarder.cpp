@@ -451,7 +451,7 @@ class Forwarder::Engine {
         links_.now(),
         [this](Record& record) {
           return has_entered(record) ? awaits_router(record, next_hop_.decide(record))
-                                     : edge_.awaited_by(record.payload) == CustomerEdge::Awaited::kRouter;
+                                     : edge_.awaits_router(record.payload);
         },
         [this](Record& record, Arrival arrival) {
           has_entered(record) ? route(record, arrival) : enter_after_wait(record);
@@ -464,18 +464,16 @@ class Forwarder::Engine {
                                        record.header.hops != 0 ? delay_of(record.header) : 0ns);
   }
 
-  // Any worker may have read the first fragment.
+  // Any worker may have read the first fragment. Nothing else lets one pass, since the packet that it seems
+  // a copy of may be forgotten while it waits.
   void review_waits_for_fragments() {
-    for_fragments_.review(
-        links_.now(),
-        [this](const Record& record) {
-          return has_entered(record)
-                     ? awaits_first_fragment(record)
-                     : edge_.awaited_by(record.payload) == CustomerEdge::Awaited::kFirstFragment;
-        },
-        [this](Record& record, Arrival arrival) {
-          has_entered(record) ? conclude(record, arrival, {}) : enter_after_wait(record);
-        });
+    const auto is_fresh = [this](const Record& record) {
+      return table_.edge->deliveries().is_vouched_for(record.payload, has_entered(record));
+    };
+    for_fragments_.review(links_.now(), std::not_fn(is_fresh), [&](Record& record, Arrival arrival) {
+      if (!is_fresh(record)) return conclude(record, arrival, {.drop = PacketDrop::kHandedBack});
+      has_entered(record) ? conclude(record, arrival, {}) : enter_after_wait(record);
+    });
   }
 
   // Rule P6. Its ingress had not yet heard that this router takes less. Null if it has gone on in pieces.

@@ -295,6 +295,10 @@ bool RecentDeliveries::awaits_first_fragment(ByteView packet) const {
   return is_later_ipv4_fragment(packet) && highest_ttl(siblings_print(packet, seed_)) < 0;
 }
 
+bool RecentDeliveries::is_vouched_for(ByteView fragment, bool is_leaving) const {
+  return highest_ttl(voucher_for(fragment, seed_, is_leaving)) >= 0;
+}
+
 // By a sample: the first of which the present rate would fill under a quarter.
 unsigned RecentDeliveries::smallest_to_replace(unsigned table) const {
   if (table == 0 || state_->newest_in[table] == 0) return 0;

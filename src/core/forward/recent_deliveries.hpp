@@ -69,6 +69,7 @@ class RecentDeliveries {
   // For a packet that either of those takes for a copy. A later IPv4 fragment can be the very bytes of
   // another datagram's, so its first fragment may yet show that it is fresh.
   bool awaits_first_fragment(ByteView packet) const;
+  bool is_vouched_for(ByteView fragment, bool is_leaving) const;
   // A stall counts as one tick, so what came back during it is still known afterwards. What came back up to
   // `lag` ago may yet be unread, so all is kept that much longer.
   void age(Instant now, Duration lag = {});
