@@ -1,5 +1,6 @@
 // Outages of a known length must read true, whatever else goes on.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scripted_run.hpp"
 
@@ -82,6 +83,29 @@ TEST_P(PlantedOutage, ReadsTrueBesideAHarmlessChangeOnTheNewPath) {
   expect_true_reading();
 }
 
+TEST_P(PlantedOutage, ReadsTrueThoughTheLinkReturnsWithinIt) {
+  add_event(kCut + length / 2 + 2ms, EventKind::kLinkUp, "bd");
+  expect_true_reading();
+}
+
+TEST_P(PlantedOutage, ReadsTrueIfItFillsHalfOfTheNewPathsUse) {
+  add_event(kCut + 1s, EventKind::kLinkUp, "bd");
+  script = [this, planted = script](const PacketPlan& plan, Duration sent) {
+    return sent < kCut + 1s ? planted(plan, sent) : along("abd");
+  };
+  expect_true_reading();
+}
+
+// As when the new path's queue takes a while to fill. Every flow has been in time on it by then.
+TEST_P(PlantedOutage, ReadsTrueIfItBeginsLateOnTheNewPath) {
+  const Duration from = kCut + (harm == Harm::kALittleLate ? 80ms : 700ms);
+  script = [=, this](const PacketPlan&, Duration sent) {
+    if (sent < from || sent >= from + length) return along(sent < kCut ? "abd" : "acd");
+    return harm == Harm::kLost ? Script{.route = "acd", .vanishes = true} : harmed();
+  };
+  expect_true_reading();
+}
+
 // The host stands still for 30 ms in every 80, from a while after the outage. No event says so.
 TEST_P(PlantedOutage, ReadsTrueBesideStallsOfTheHost) {
   const Duration from = kCut + std::max<Duration>(length + 15ms, 105ms);
@@ -143,6 +167,29 @@ TEST_F(Meter, JudgesAPathThatIsUsedBrieflyByItsOwnUsualDelay) {
   EXPECT_EQ(disruption(15ms, 0s, 0s), 0ms);
   EXPECT_EQ(disruption(0ms, 1400ms, 20ms), 400ms) << "most of its packets were held up";
   EXPECT_EQ(disruption(40ms, 0s, 0s), 500ms) << "no sound path waits so long";
+}
+
+TEST_F(Meter, BlamesNothingOnWhatBecomesOfAPathOnceItsFlowsHaveLeftIt) {
+  add_event(1s, EventKind::kCost, "bd").cost = 9;
+  add_event(1500ms, EventKind::kLinkCut, "ab");
+  script = [](const PacketPlan&, Duration sent) {
+    return Script{.route = sent < 1s ? "abd" : "acd", .vanishes = sent / 100ms == 16 || sent / 100ms == 35};
+  };
+  const Report report = check();
+  EXPECT_EQ(report.events[0].disruption, 100ms);
+  EXPECT_EQ(report.events[1].lost, 0);
+  EXPECT_EQ(report.losses_without_event, 100);
+}
+
+// A known issue: the sound packets of the same path end each spell.
+TEST_F(Meter, StillReadsTooLittleIfOnlySomeFlowsOfAPathAreLate) {
+  add_event(1s, EventKind::kCost, "bd").cost = 2;
+  script = [](const PacketPlan& plan, Duration sent) {
+    return Script{.route = "abd", .held = plan.flow % 4 == 0 && sent >= 1s && sent < 1500ms ? 300ms : 0s};
+  };
+  const double read = check().events[0].disruption.value() / 1.0ms;
+  EXPECT_GE(read, 125);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(read, 450), "read");
 }
 
 TEST_F(Meter, ShamsReadNothingOnAQuietHostAndShowANoisyOne) {

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kShortestStay = 250ms;
 // With less traffic than this, a path's median could be that of packets that were held up. So it may exceed
 // the pair's only by what routers that forward in rounds can add.
-constexpr Duration kTrafficToKnowAPath = 1s;
+constexpr Duration kTrafficToKnowAPath = 2 * kRecoveryTime;
 constexpr Duration kMostForgiven = 25ms;
 constexpr std::size_t kFewestForAMedian = 16;
 

@@ -31,6 +31,28 @@ std::vector<std::optional<PathNumber>> neighbouring_paths(Iterator first, const 
   return found;
 }
 
+// The paths that last carried a flow in time.
+class FlowHistory {
+ public:
+  struct Left {
+    PathNumber path;
+    Duration at;
+  };
+
+  void arrived_in_time(const WatchedPacket& packet) {
+    std::erase_if(left_, [&](const Left& each) { return each.at + kRecoveryTime < packet.sent; });
+    if (way_ && way_ != packet.path) left_.push_back({*way_, packet.delivered});
+    way_ = packet.path;
+  }
+
+  Spells::Way way() const { return way_; }
+  const std::vector<Left>& left() const { return left_; }
+
+ private:
+  Spells::Way way_;
+  std::vector<Left> left_;
+};
+
 // A packet that was held for long, and then dropped, was lost to what held it and not to what came meanwhile.
 Duration time_of_harm(const WatchedPacket& packet) {
   if (!packet.loss) return packet.wait.from;
@@ -135,7 +157,12 @@ struct OutageMeter::Victim {
   Duration harmed;  // When.
   Duration excess;
   Spells::Number spell;
-  std::set<LinkIndex> links;  // On which an event may have harmed it.
+  std::map<LinkIndex, Duration> links;  // On which an event may have harmed it, and until when.
+
+  void consider(const LinkPath& path, Duration until = Duration::max()) {
+    for (const LinkIndex link : path)
+      keep_longer(links.try_emplace(link, Duration::min()).first->second, std::min(until, harmed));
+  }
 
   // What a stall explains is no other event's doing.
   bool is_beyond(Duration limit, const Event& event) const {
@@ -160,8 +187,8 @@ struct OutageMeter::Victim {
 std::set<std::size_t> OutageMeter::suspects_of(const Victim& victim) const {
   const EventList& events = evidence_.timeline.events();
   std::set<std::size_t> suspects;
-  for (const LinkIndex link : victim.links) {
-    const auto last = events.last_of(link, victim.harmed + kClockDoubt);
+  for (const auto& [link, until] : victim.links) {
+    const auto last = events.last_of(link, until + kClockDoubt);
     if (!last) continue;
     const std::vector<std::size_t>& own = events.of(link);
     for (auto each = std::make_reverse_iterator(std::ranges::upper_bound(own, *last)); each != own.rend();
@@ -194,8 +221,12 @@ void OutageMeter::blame(const Victim& victim, Harms& harms) {
   const WatchedPacket& packet = victim.packet;
   const std::set<std::size_t> suspects = suspects_of(victim);
   const std::optional<std::size_t> guilty = culprit(victim, suspects, harms);
+  std::set<std::size_t> involved = suspects;
+  for (const auto& [event, harm] : harms.by_event) {
+    if (harm.lost_or_late.includes(victim.spell)) involved.insert(event);
+  }
   Duration last_event = Duration::min();
-  for (const std::size_t suspect : suspects) {
+  for (const std::size_t suspect : involved) {
     const Event& event = evidence_.timeline.events().all()[suspect].event;
     const Harm* harm = find_in(harms.by_event, suspect);
     const bool shares =
@@ -217,8 +248,8 @@ void OutageMeter::blame(const Victim& victim, Harms& harms) {
 
 // They take nothing from the real events, nor from each other.
 void OutageMeter::blame_shams(const Victim& victim, Duration last_event, Harms& harms) const {
-  for (const LinkIndex link : victim.links) {
-    const std::optional<Sham> sham = shams_.before(link, victim.harmed + kClockDoubt);
+  for (const auto& [link, until] : victim.links) {
+    const std::optional<Sham> sham = shams_.before(link, until + kClockDoubt);
     if (!sham || sham->at < last_event) continue;
     const Event cut{.at = sham->at, .kind = EventKind::kLinkCut};
     if (!victim.may_be_due_to(cut, find_in(harms.by_sham, *sham))) continue;
@@ -230,7 +261,8 @@ void OutageMeter::blame_shams(const Victim& victim, Duration last_event, Harms& 
 
 // A packet's path is as far as it got, and its flow's last whole path. One that waited for a new route shows
 // only that, so the last path that carried its flow in time counts too. The route that replaced a path is the
-// flow's next, and the default route from a router that dropped the packet.
+// flow's next, and the default route from a router that dropped the packet. What drove a flow from a path may
+// harm it on the next one later, as a queue fills.
 void OutageMeter::blame_packets(const WatchedPair& watched, Harms& harms) {
   const Timeline& timeline = evidence_.timeline;
   const std::vector<WatchedPacket>& packets = watched.packets;
@@ -238,30 +270,32 @@ void OutageMeter::blame_packets(const WatchedPair& watched, Harms& harms) {
   const auto later = neighbouring_paths(packets.rbegin(), packets.rend());
   const PathTimes times = path_times(watched);
   const std::vector<Duration> excess = excess_delays(evidence_, watched);
-  std::unordered_map<std::uint64_t, Spells::Way> ways;  // By flow.
+  std::unordered_map<std::uint64_t, FlowHistory> flows;
   Spells spells;
 
   for (std::size_t i = 0; i < packets.size(); ++i) {
     const WatchedPacket& packet = packets[i];
-    Spells::Way& way = ways[packet.flow];
+    FlowHistory& flow = flows[packet.flow];
+    const Spells::Way way = flow.way();
     const Duration harmed = time_of_harm(packet);
     const bool is_in_time = !packet.loss && excess[i] <= kLateBy;
     if (is_in_time || !timeline.reach_at(packet.sent).any->joins(watched.pair) ||
         !timeline.reach_at(harmed).any->joins(watched.pair)) {
       spells.end(way);
-      if (is_in_time && packet.shows_whole_path()) way = packet.path;
+      if (is_in_time && packet.shows_whole_path()) flow.arrived_in_time(packet);
       continue;
     }
 
     Victim victim{packet, watched.interval, harmed, excess[i], spells.extend(way, packet.sent)};
-    const auto consider = [&](const LinkPath& path) { victim.links.insert(path.begin(), path.end()); };
     for (const auto& path : {packet.path, earlier[i], way, later[packets.size() - 1 - i]}) {
-      if (path) consider(watched.paths[*path]);
+      if (path) victim.consider(watched.paths[*path]);
     }
-    if (packet.dropped_by) consider(default_route({*packet.dropped_by, watched.pair.destination}, harmed));
+    for (const auto& [path, left_at] : flow.left()) victim.consider(watched.paths[path], left_at);
+    if (packet.dropped_by)
+      victim.consider(default_route({*packet.dropped_by, watched.pair.destination}, harmed));
     for (auto use = times.begin(); !packet.path && use != times.end(); ++use) {
       if (any_between(use->second, packet.sent - kNearby, packet.sent + kNearby))
-        consider(watched.paths[use->first]);
+        victim.consider(watched.paths[use->first]);
     }
     blame(victim, harms);
   }
