@@ -29,9 +29,9 @@ constexpr double kNearShare = 0.7;
 constexpr Duration kProbeLength = 320ms;
 
 // For new routes to take effect, or for a stall to end.
-constexpr Duration kSettling = 900ms;
+constexpr Duration kShrinkSettling = 900ms;
 constexpr Duration kFirstHold = 2s;
-constexpr Duration kRelapseWithin = 10s;
+constexpr Duration kShrinkRelapseWithin = 10s;
 constexpr Duration kLongestHold = 60s;
 
 bool sheds(const LinkReading& reading) { return reading.sheds; }
@@ -49,7 +49,7 @@ void ShrinkWatch::note(const DeliveryLog& log, Instant now) {
   stated_rate_ = log.latest().stated_rate;
   const std::uint64_t failed = log.latest().probes_failed;
   if (std::exchange(probes_failed_, failed) < failed) {
-    const Duration rest = borne_out_ == left_ ? kSettling : RateProbe::kRest;
+    const Duration rest = borne_out_ == left_ ? kShrinkSettling : RateProbe::kRest;
     fails_short_trains_ |= now < borne_out_ + rest + kProbeLength;
     borne_out_ = now;
   }
@@ -60,7 +60,7 @@ void ShrinkWatch::note(const DeliveryLog& log, Instant now) {
   if (is_left_) {
     // The flood may have been more than the link itself carries, and then no probe for it would ever pass.
     // But a neighbour that is still starved would pass one for no more than it took, so that comes last.
-    if (now >= left_ + kRelapseWithin)
+    if (now >= left_ + kShrinkRelapseWithin)
       shed_traffic_ = std::min(shed_traffic_, before_leaving_.delivered / kCollapsedShare);
     if (now >= left_ + kLongestHold) shed_traffic_ = std::min(shed_traffic_, before_leaving_.delivered);
     await_mend(log, now);
@@ -141,7 +141,7 @@ void ShrinkWatch::leave(const DeliveryLog& log, Instant now) {
   has_passed_ = has_room_beyond_class_ = has_passed_too_soon_ = fails_short_trains_ = false;
   failed_before_leaving_ = probes_failed_;
   readings_in_use_ = 0;
-  if (now > acquitted_ + kRelapseWithin) departures_ = DecayingPenalty(kMemory);
+  if (now > acquitted_ + kShrinkRelapseWithin) departures_ = DecayingPenalty(kMemory);
   acquitted_ = Instant{-1h};  // A return for need says nothing of its probes.
   // A link may dip twice more by chance. After that it is likelier that its probes mislead.
   const double penalty = departures_.value(now);
@@ -154,7 +154,7 @@ void ShrinkWatch::await_mend(const DeliveryLog& log, Instant now) {
       before_leaving_.delivered + kProbedMargin * traffic_ < kProbedShare * stated_rate_ ||
       (probe_.is_comparison && std::exchange(has_passed_, false));
   const bool may_be_sound = fails_a_class_ && !has_room_beyond_class_;
-  if (may_be_sound && now >= left_ + kRelapseWithin + departures_.hold(kFirstHold, kLongestHold, now))
+  if (may_be_sound && now >= left_ + kShrinkRelapseWithin + departures_.hold(kFirstHold, kLongestHold, now))
     return acquit(now);
 
   const bool is_overrun = log.is_overrun(DeliveryLog::kGlance, waits_for_pace) ||
@@ -162,7 +162,7 @@ void ShrinkWatch::await_mend(const DeliveryLog& log, Instant now) {
   const Carriage present = log.carriage(kSpan);
   if (is_overrun && shed_traffic_ > 0)
     before_leaving_.delivered = std::min(before_leaving_.delivered, present.delivered);
-  if (now < left_ + kSettling) return;
+  if (now < left_ + kShrinkSettling) return;
 
   const double load = log.carriage(DeliveryLog::kGlance).delivered;
   const double shrunk_rate = std::min(before_leaving_.delivered, kSlightlyShrunkShare * expected_rate());
@@ -176,7 +176,7 @@ void ShrinkWatch::await_mend(const DeliveryLog& log, Instant now) {
                                      : probe_for(kProbedMargin * traffic_ - load, load, most_probed,
                                                  before_leaving_.delivered);
   // A bucket has filled again by the second probe, so a link that fails two is one whose probes can tell.
-  const bool is_held = now < left_ + departures_.hold(kSettling / 2, kMemory, now) &&
+  const bool is_held = now < left_ + departures_.hold(kShrinkSettling / 2, kMemory, now) &&
                        probes_failed_ < failed_before_leaving_ + 2;
   if (is_held) has_passed_too_soon_ |= std::exchange(has_passed_, false);
   has_come_back_ |= has_passed_;
@@ -188,7 +188,7 @@ void ShrinkWatch::await_mend(const DeliveryLog& log, Instant now) {
   if (has_passed_ || (carries_enough && !fails_a_class_)) return acquit(now);
   if (is_overrun || (is_held && has_passed_too_soon_)) wanted.rate = 0;
   wanted.is_for_limited_class = fails_a_class_;
-  wanted.is_comparison = may_be_sound && now >= left_ + kRelapseWithin / 2;
+  wanted.is_comparison = may_be_sound && now >= left_ + kShrinkRelapseWithin / 2;
   // A policer's bucket can pass a short train, and it is mostly policers that limit a class.
   // One that asks for little more than the link gave takes as long to empty it. But a long train may
   // queue for long, and traffic beside it would suffer.

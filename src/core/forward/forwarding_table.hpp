@@ -62,7 +62,7 @@ struct ForwardingTable {
   std::shared_ptr<const RouteTable> hopeful_routes;
   std::shared_ptr<FlowSampler> flow_sampler;          // For the workers to fill. Null in a legacy router.
   std::shared_ptr<const PacketLimits> packet_limits;  // Null unless this router takes jumbos.
-  std::shared_ptr<const BundleTable> bundles;  // Null if this router has no parallel links.
+  std::shared_ptr<const BundleTable> bundles;         // Null if this router has no parallel links.
 
   std::size_t largest_packet_to(RouterId egress) const {
     if (!packet_limits) return kCustomerMtu;

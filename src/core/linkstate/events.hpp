@@ -31,7 +31,7 @@ enum class LinkCause : std::uint8_t {
   kNoKeys,
   kNeighborGaveUp,  // It left since it did not hear this router.
   kRelayed,
-  kOverflow,        // It is left for a loss of traffic, though it has no grade and has not shrunk.
+  kOverflow,  // It is left for a loss of traffic, though it has no grade and has not shrunk.
 };
 
 enum class Rejection : std::uint8_t {

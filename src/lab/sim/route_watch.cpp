@@ -60,9 +60,9 @@ bool RouteWatch::leaves_by(const std::shared_ptr<const RouteTable>& routes, Rout
   if (!routes || raw(router) >= routes->size()) return false;
   const PortNumber named = (*routes)[raw(router)].port;
   return port == named || std::ranges::any_of(own_costs_, [&](const auto& entry) {
-    const auto& [member, neighbor, cost] = entry.first;
-    return member == port && own_costs_.contains({named, neighbor, cost});
-  });
+           const auto& [member, neighbor, cost] = entry.first;
+           return member == port && own_costs_.contains({named, neighbor, cost});
+         });
 }
 
 void RouteWatch::note_own_costs(const Graph& graph, Instant until) {

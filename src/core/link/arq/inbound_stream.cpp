@@ -15,7 +15,7 @@ void InboundStream::note_overtaken(std::uint64_t last) {
 
 void InboundStream::note_interleaved(Instant now) {
   constexpr unsigned kMany = 64;
-  if (!are_repairs_told_ || ++interleaved_ < kMany) return;
+  if (++interleaved_ < kMany) return;
   interleaved_ = 0;
   if (now < std::exchange(counted_from_, now) + kReviewInterval) interleaved_until_ = now + kReviewInterval;
 }

@@ -91,7 +91,8 @@ Strand OutboundStream::port_for(std::uint64_t counter) const {
   // What overflowed one member would do so again.
   if (counter < first_in_strands_ && has_strands()) return strand_of(counter + datagram.attempts);
   // Some repairs take the way of the polls, which is known to work. Fewer need to where scouts have passed.
-  return datagram.attempts % (lag_.has_strands() ? 4 : 2) == 0 ? Strand::kOwn : strands_.place_of(datagram.strand);
+  return datagram.attempts % (lag_.has_strands() ? 4 : 2) == 0 ? Strand::kOwn
+                                                               : strands_.place_of(datagram.strand);
 }
 
 OutboundStream::Burst OutboundStream::take_burst(
