@@ -38,7 +38,7 @@ bool LinkKin::is_heir(const LinkOnMap& map, Address other, bool both_ways) {
   const auto [known, is_new] = heirs_.try_emplace({other, both_ways}, false);
   const Graph& graph = map.graph;
   const EdgeIndex heir = graph.shape->edge_at(other);
-  if (!is_new || map.edge() == kNoEdge || heir == kNoEdge) return known->second;
+  if (!is_new || map.edge() == kNoEdge || heir == kNoEdge || other == map.far_end) return known->second;
   const EdgeIndex back = graph.shape->edges()[map.edge()].reverse;
   return known->second = may_inherit(graph, map.edge(), map.cost, map.owner_sets, heir) ||
                          (both_ways &&
