@@ -48,6 +48,7 @@ Without fresh trials the mean lasting loss was 1.4%, against 0.5%.
 | Story 200202 | With two links out, traffic stayed on the losing one. | The loss of an heir that is out always counts. |
 | Story 400590 | A link left just as prices had relieved it. | It waits while its traffic falls or fits. On 624 stories the mean lasting loss fell from 0.158% to 0.082%, and the late ones rose from 54 to 61. |
 | A link that loses all data, on a busy host | Any loss of an heir ended its last resort, and explicit paths came back for a minute. | Its heirs must lose a larger share than it would. |
+| Seed 566 with transfers | A sound link of 4 Mbit/s failed every probe, since one jumbo poll overflowed its queue of 10 ms. | Polls are no larger than data would be. |
 | A neighbour that is a fifth short of CPU | Its probe asked for less than the traffic, and passed. | It asks for 1.5 times what the neighbour took. |
 
 ## What failed

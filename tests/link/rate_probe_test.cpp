@@ -42,6 +42,15 @@ void order(TwoEnds& pair, const ProbeOrder& probe) {
 
 std::uint64_t passes(const TwoEnds& pair) { return pair.ends[0].count(LinkEvent::kProbesPassed); }
 
+TEST(RateProbe, PassesOnASlowJumboLinkWithAShortQueue) {
+  TwoEnds pair(1, {1, 1}, kCapabilities, 8972);
+  pair.set_both({.mbps = 4, .queue = 10ms});
+  settle(pair);
+  order(pair, {3.7e6 / 8, 3e6 / 8, 320ms});
+  play(pair, {}, 2s);
+  EXPECT_GT(passes(pair), 0U);
+}
+
 TEST(RateProbe, MustPassInTheLowerEffortClassTooIfTheLinksPaceSqueezedThat) {
   for (const double class_mbps : {1, 3}) {
     TwoEnds pair;

@@ -660,7 +660,9 @@ Instant DataLink::probe() {
     LinkReport report;
     const Poll poll = queues_.of(class_of_probes()).stream.poll(now, true);
     report[raw(class_of_probes())].poll = poll;
-    const ByteView datagram = seal_report(lane, report, true);
+    // No larger than data would be at that rate: a jumbo datagram alone can overflow a slow link's queue.
+    const double size = std::max<double>(probe_.rate() * (1ms / 1.0s), kUsualDatagram);
+    const ByteView datagram = seal_report(lane, report, std::min(static_cast<std::size_t>(size), queues_.datagram_size()));
     context_.shell.send(*session_, datagram, datagram.size(), outer_tos(class_of_probes()));
     probe_.note_sent(poll, datagram.size() + overhead(), now);
     monitor_.rate->note_pause();  // What data gets beside a train is not the link's rate.
@@ -745,7 +747,7 @@ std::size_t DataLink::send_report(Lane& lane, LinkReport& report, std::uint8_t t
   report[0].is_overloaded = context_.now < context_.overloaded_until;
   report[0].is_behind = context_.now < context_.behind_until;
   if (report[0].is_behind || lane.grantor.grant() > 0) report[0].grant = lane.grantor.grant();
-  const ByteView datagram = seal_report(lane, report, full_size);
+  const ByteView datagram = seal_report(lane, report, full_size ? queues_.datagram_size() : 0);
   lane.last_direct_sent = lane.reports_sent;
   figures_.events[LinkEvent::kReportsSent].add();
   const std::size_t wire_bytes = emit(datagram, 1, datagram.size(), tos);
@@ -756,18 +758,18 @@ std::size_t DataLink::send_report(Lane& lane, LinkReport& report, std::uint8_t t
 }
 
 void DataLink::send_detoured(Lane& lane, const LinkReport& report, DetouredReport order) {
-  const ByteView datagram = seal_report(lane, report, false);
+  const ByteView datagram = seal_report(lane, report, 0);
   order.neighbor = session_->neighbor;
   order.datagram.assign(datagram.begin(), datagram.end());
   order.link = session_->port;
   context_.detoured.push_back(std::move(order));
 }
 
-MutableByteView DataLink::seal_report(Lane& lane, const LinkReport& report, bool full_size) {
+MutableByteView DataLink::seal_report(Lane& lane, const LinkReport& report, std::size_t least_size) {
   Bytes& datagram = context_.scratch;
   datagram.resize(kHeaderSize);
   append_link_report(datagram, report);
-  datagram.resize(std::max(datagram.size() + kTagSize, full_size ? queues_.datagram_size() : 0));
+  datagram.resize(std::max(datagram.size() + kTagSize, least_size));
   keys_.seal(report_kind(lane.number), ++lane.reports_sent, datagram);
   return datagram;
 }

@@ -152,7 +152,7 @@ class DataLink {
   static void add_answers(Lane& lane, LinkReport& report, Instant now);
   std::size_t send_report(Lane& lane, LinkReport& report, std::uint8_t tos, bool full_size = false);
   void send_detoured(Lane& lane, const LinkReport& report, DetouredReport order = {});
-  MutableByteView seal_report(Lane& lane, const LinkReport& report, bool full_size);
+  MutableByteView seal_report(Lane& lane, const LinkReport& report, std::size_t least_size);
   std::size_t emit(ByteView datagrams, std::size_t count, std::size_t segment_size, std::uint8_t tos,
                    Strand strand = Strand::kOwn);
   Instant next_turn(Duration interval) const;

@@ -30,6 +30,7 @@ class RateProbe {
     missing_.reset();
   }
   bool is_ordered() const { return order_.rate > 0; }
+  double rate() const { return order_.rate; }
   bool is_comparison() const { return order_.is_comparison; }
 
   Instant due() const { return is_sending() && is_ordered() ? due_ : kNever; }
