@@ -662,7 +662,8 @@ Instant DataLink::probe() {
     report[raw(class_of_probes())].poll = poll;
     // No larger than data would be at that rate: a jumbo datagram alone can overflow a slow link's queue.
     const double size = std::max<double>(probe_.rate() * (1ms / 1.0s), kUsualDatagram);
-    const ByteView datagram = seal_report(lane, report, std::min(static_cast<std::size_t>(size), queues_.datagram_size()));
+    const ByteView datagram =
+        seal_report(lane, report, std::min(static_cast<std::size_t>(size), queues_.datagram_size()));
     context_.shell.send(*session_, datagram, datagram.size(), outer_tos(class_of_probes()));
     probe_.note_sent(poll, datagram.size() + overhead(), now);
     monitor_.rate->note_pause();  // What data gets beside a train is not the link's rate.
