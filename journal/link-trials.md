@@ -7,8 +7,6 @@ A story *lasts* if it loses over 0.1% from 5 to 10 s after its last step, and is
 **The decision** (rule B7). A link leaves, compares what its heirs now lose with what it spared, and measures afresh while loss goes on. The map says only whose loss a choice can affect.
 That replaces `ways_round`, `need_watch`, `overrun_watch`, the forwarder's sampling by port, and wire items 11 and 13.
 
-RESULTS
-
 ## What 0.10.0's judges bought
 
 One was switched off at a time, on 600 stories.
