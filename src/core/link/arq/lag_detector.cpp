@@ -26,6 +26,10 @@ constexpr Duration kBlockedTime = 500ms;
 // As multiples of the one port's rate.
 constexpr double kSameRateFrom = 0.7;
 constexpr double kSameRateTo = 1.15;
+// A full LAG gains far more, and the one port's rate may have been measured beside repairs.
+constexpr double kSameRateWhenShort = 1.35;
+// Fewer datagrams give only a rough rate.
+constexpr std::size_t kEnoughToMeasure = 8;
 
 }  // namespace
 
@@ -103,8 +107,10 @@ void LagDetector::judge_scouts(std::uint64_t awaited, Instant now) {
   const Duration lead = passed.datagrams >= 2 ? passed.last - passed.from : 0ns;
   if (awaited < round_.first && lead < kLongEnoughToMeasure) return;
   const bool keeps_order = now >= rests_until_;
-  if (keeps_order && lead >= (now < lost_until_ ? 1ns : kLeastDifference))
-    return begin_strands(passed.rate_until(passed.last), now);
+  if (keeps_order && lead >= (now < lost_until_ ? 1ns : kLeastDifference)) {
+    const double rate = passed.rate_until(passed.last);
+    return begin_strands(passed.datagrams < kEnoughToMeasure && 2 * recent_rate_ > rate ? 0 : rate, now);
+  }
   if (keeps_order && round_.lag >= kLeastDifference) return begin_strands(window_.rate_until(now), now);
   if (awaited < round_.first + kScouts) return;
   state_ = State::kOnePort;
@@ -123,9 +129,10 @@ void LagDetector::begin_strands(double one_ports_rate, Instant now) {
 // A fair queue lets scouts pass too, but strands then still fall short at the one port's rate.
 void LagDetector::judge_strands(Instant now) {
   if (missing_in_a_row_ >= kBlockedRun && now >= window_.last + kBlockedTime) state_ = State::kOnePort;
+  if (now < window_.from + kWindow / 2) is_short_ = false;  // The one port's backlog may still be leaving.
   if (now < window_.from + kWindow) return;
   const double rate = window_.rate_until(now);
-  if (rate > kSameRateTo * one_ports_rate_) {
+  if (rate > (is_short_ ? kSameRateWhenShort : kSameRateTo) * one_ports_rate_) {
     rest_ = kShortestRest;
     last_gain_ = now;
   } else if (is_short_ && rate > kSameRateFrom * one_ports_rate_) {
