@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numeric>
 
 #include "core/balance/price_scale.hpp"
@@ -11,6 +12,9 @@ namespace plantain {
 namespace {
 
 constexpr double kPairShare = static_cast<double>(kPairBuckets) / kFlowBuckets;
+
+// In a wider bundle one overfilled member drives flows to the next, and so on without end.
+constexpr std::size_t kMostMembersApart = 4;
 
 // A path, or a pair of them.
 struct Choice {
@@ -104,7 +108,14 @@ Shares pair_floors(std::span<const Offer> offers) {
 Shares transit_shares(std::span<const Offer> offers) {
   Shares usual(offers.size());
   usual[0] = 1;
-  return split_among_paths(offers, usual);
+  absl::InlinedVector<Offer, kMostOffers> ways(offers.begin(), offers.end());
+  // Flows that leave a bundle's route for one member relieve each other member by little, and fill that one
+  // fast. So the wider the bundle, the more its members' prices must differ.
+  for (Offer& way : ways) {
+    if (way.members_shared > 2) way.length += 2 * std::log(static_cast<double>(way.members_shared - 1));
+    if (way.members_shared > kMostMembersApart) way.length = std::numeric_limits<double>::infinity();
+  }
+  return split_among_paths(ways, usual);
 }
 
 Shares own_shares(std::span<const Offer> offers) {

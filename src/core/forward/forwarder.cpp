@@ -1,5 +1,7 @@
 #include "core/forward/forwarder.hpp"
 
+#include "core/forward/bundle_name.hpp"
+#include "core/forward/bundle_table.hpp"
 #include "core/forward/class_table.hpp"
 #include "core/forward/customer_edge.hpp"
 #include "core/forward/departures.hpp"
@@ -16,6 +18,7 @@
 #include "core/forward/report_courier.hpp"
 #include "core/forward/sender_signals.hpp"
 #include "core/forward/stamping.hpp"
+#include "core/forward/strand_sorter.hpp"
 #include "core/forward/waiting_room.hpp"
 #include "core/link/links.hpp"
 
@@ -54,6 +57,7 @@ class Forwarder::Engine {
                counters_.packet_drops[PacketDrop::kMalformedRecord]) {}
 
   void install(const ForwardingTable& table) {
+    sorter_.flush();
     const bool same_ports = table.ports == table_.ports;
     const bool same_routes = table.routes == table_.routes && table.failed_links == table_.failed_links;
     const bool same_reach = same_ports && same_routes && table.prefixes == table_.prefixes;
@@ -89,8 +93,8 @@ class Forwarder::Engine {
     if (now >= for_routers_.due()) review_waits_for_routers();
     review_waits_for_fragments();
     const Instant order_due = order_.age(now, take_ordered_);
-    Instant due = links_.advance();
-    while (route_returned()) due = links_.advance();
+    Instant due = advance_links();
+    while (route_returned()) due = advance_links();
     const bool holds_none =
         held_.empty() && waiting_.empty() && for_routers_.empty() && for_fragments_.empty();
     return std::min(
@@ -279,13 +283,13 @@ class Forwarder::Engine {
     if (!returned.is_undelivered) return counters_.count_drop(PacketDrop::kUnacknowledged, {}, header.egress);
     Record record;
     parse_record(returned.bytes, record);
-    const PortNumber port = record.trail[--record.header.hops].port;
+    --record.header.hops;
     record.header.size -= kTrailHopSize;
     record.trail = {record.trail.bytes().data(), record.header.hops};
     record.header.add_wait(returned.kept);
     counters_.packets[PacketTotal::kTakenBack].add();
     if (table_.mode == Mode::kMultipath) undo_own_steering(record);
-    const Arrival arrival{port, Downgrade{record.header.mark}, true};
+    const Arrival arrival{returned.port, Downgrade{record.header.mark}, true};
     if (!keeps_an_egress(record))
       return conclude(record, arrival, {.drop = why_no_egress(table_, destination_of(record.payload))});
     if (is_steerable(record)) stamp(record);
@@ -390,22 +394,11 @@ class Forwarder::Engine {
       const std::optional<Decision> onward = handle_own_kinds(record, decision);
       if (!onward) return;
       decision = *onward;
-    } else if (decision.drop == PacketDrop::kTrail && hold(record, arrival)) {
+    } else if ((decision.drop == PacketDrop::kTrail && hold(record, arrival)) ||
+               (awaits_router(record, decision) && wait_in(for_routers_, record, arrival))) {
       return;
-    } else if (awaits_router(record, decision) && wait_in(for_routers_, record, arrival)) {
-      return;
-    } else if (!table_.sampled_ports.empty()) [[unlikely]] {
-      sample_for(decision.port, record);
     }
     conclude(record, arrival, decision);
-  }
-
-  [[gnu::noinline]] void sample_for(PortNumber port, Record record) {
-    const auto sampled = std::ranges::find(table_.sampled_ports, port, &SampledPort::port);
-    if (sampled == table_.sampled_ports.end() || --routed_to_sample_ > 0) return;
-    const TrailView first_hop(record.trail.bytes().data(), std::min<std::size_t>(record.trail.hops(), 1));
-    routed_to_sample_ = sampled->sampler->add(
-        {0, static_cast<std::uint16_t>(record.payload.size()), record.header.egress, RecentTrail(first_hop)});
   }
 
   [[gnu::noinline]] bool hold(Record record, Arrival arrival) {
@@ -451,7 +444,7 @@ class Forwarder::Engine {
         links_.now(),
         [this](Record& record) {
           return has_entered(record) ? awaits_router(record, next_hop_.decide(record))
-                                     : edge_.awaited_by(record.payload) == CustomerEdge::Awaited::kRouter;
+                                     : edge_.awaits_router(record.payload);
         },
         [this](Record& record, Arrival arrival) {
           has_entered(record) ? route(record, arrival) : enter_after_wait(record);
@@ -464,18 +457,16 @@ class Forwarder::Engine {
                                        record.header.hops != 0 ? delay_of(record.header) : 0ns);
   }
 
-  // Any worker may have read the first fragment.
+  // Any worker may have read the first fragment. Nothing else lets one pass, since the packet that it seems
+  // a copy of may be forgotten while it waits.
   void review_waits_for_fragments() {
-    for_fragments_.review(
-        links_.now(),
-        [this](const Record& record) {
-          return has_entered(record)
-                     ? awaits_first_fragment(record)
-                     : edge_.awaited_by(record.payload) == CustomerEdge::Awaited::kFirstFragment;
-        },
-        [this](Record& record, Arrival arrival) {
-          has_entered(record) ? conclude(record, arrival, {}) : enter_after_wait(record);
-        });
+    const auto is_fresh = [this](const Record& record) {
+      return table_.edge->deliveries().is_vouched_for(record.payload, has_entered(record));
+    };
+    for_fragments_.review(links_.now(), std::not_fn(is_fresh), [&](Record& record, Arrival arrival) {
+      if (!is_fresh(record)) return conclude(record, arrival, {.drop = PacketDrop::kHandedBack});
+      has_entered(record) ? conclude(record, arrival, {}) : enter_after_wait(record);
+    });
   }
 
   // Rule P6. Its ingress had not yet heard that this router takes less. Null if it has gone on in pieces.
@@ -516,6 +507,9 @@ class Forwarder::Engine {
       if (!fitted) return;
       decision = *fitted;
     }
+    PortNumber in_trail = decision.port;
+    if (is_bundled(decision.port)) [[unlikely]]
+      std::tie(decision.port, in_trail) = take_bundle(record, decision.port);
     const std::uint8_t tos = is_customers ? tos_of(record.payload) : 0;
     ClassQueue* queue = nullptr;
     if (record.header.waited == RecordHeader::kWaitedTooLong) {
@@ -542,11 +536,45 @@ class Forwarder::Engine {
     }
     if (!account_for(record, arrival, decision)) return;
     counters_.passed_on.add(is_customers && arrival.port != PortNumber::kNone);
-    if (settings_.links.has_strands) {
-      const bool has_flow = is_customers && ip_packet_size(record.payload) != 0;
-      queue->stream.bundler().use_strand(has_flow ? strand_of(flow_hash(record.payload)) : Strand::kOwn);
-    }
-    links_.at(decision.port)->send(*queue, record, {table_.self, decision.port}, tos);
+    DataLink* const link = links_.at(decision.port);
+    if (queue->stream.has_strands())
+      return send_by_strand(record, {link, queue, {table_.self, in_trail}, {}, tos});
+    link->send(*queue, record, {table_.self, in_trail}, tos);
+  }
+
+  [[gnu::noinline]] void send_by_strand(Record record, StrandSorter::Order order) {
+    if (record.header.kind == RecordKind::kIpPacket && ip_packet_size(record.payload) != 0)
+      order.strand = strand_of(flow_hash(record.payload));
+    sorter_.add(record, order);
+  }
+
+  Instant advance_links() {
+    sorter_.flush();
+    return links_.advance();
+  }
+
+  bool is_bundled(PortNumber port) const { return table_.bundles && table_.bundles->has_twin(port); }
+
+  // Rule T13. Returns the port that it leaves by, and the one for its trail.
+  [[gnu::noinline]] std::pair<PortNumber, PortNumber> take_bundle(Record record, PortNumber routed) const {
+    const RecordHeader& header = record.header;
+    const PortNumber member = header.kind == RecordKind::kIpPacket ? member_for(record, routed) : routed;
+    const bool is_in_stretch = header.to_port != PortNumber::kNone && header.to_router != table_.self;
+    return {member, is_in_stretch ? bundle_name_for(record, routed, table_) : member};
+  }
+
+  [[gnu::noinline]] PortNumber member_for(Record record, PortNumber port) const {
+    const RecordHeader& header = record.header;
+    const RouteTable& routes = *table_.routes;
+    // A link that only a former cost or `fast_reroute` has chosen stands for no other.
+    const bool is_link_named = header.to_port != PortNumber::kNone
+                                   ? table_.mode == Mode::kMultipath || header.to_router == table_.self
+                                   : is_completed_here(record) || !reaches(routes, header.to_router) ||
+                                         routes[raw(header.to_router)].port != port;
+    if (is_link_named || ip_packet_size(record.payload) == 0) return port;
+    const Members members =
+        record.path_id.empty() || header.mark != 0 ? Members::kAll : Members::kWithSameLabels;
+    return table_.bundles->member_for(flow_hash(record.payload), port, members, &links_.next_routers());
   }
 
   // False if it is dropped.
@@ -690,7 +718,6 @@ class Forwarder::Engine {
   WaitingRoom for_routers_{kMostBytesForRouters, WaitingRoom::kLongestInAll};
   WaitingRoom for_fragments_{kMostWaitingBytes, kLongestWaitForFragment};
   unsigned packets_to_sample_ = 1;
-  unsigned routed_to_sample_ = 1;
   Instant waiting_due_ = kNever;
   bool is_short_of_memory_ = false;
   Duration input_wait_{};  // Of what is being read.
@@ -699,6 +726,7 @@ class Forwarder::Engine {
   const std::function<void(ByteView, const Crossing&)> take_ordered_ =
       std::bind_front(&Engine::take_record, this, false);
   Departures departures_;
+  StrandSorter sorter_;
   SenderSignals signals_;
   // With their egresses. They leave later, since one may arise while the held packets are being sifted.
   std::vector<std::pair<RouterId, Bytes>> errors_;

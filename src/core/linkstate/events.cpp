@@ -25,7 +25,8 @@ std::string_view to_string(LinkCause cause) {
                               "old_release",
                               "no_keys",
                               "neighbor_gave_up",
-                              "relayed"};
+                              "relayed",
+                              "overflow"};
   return kNames.at(raw(cause));
 }
 

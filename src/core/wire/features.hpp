@@ -16,8 +16,11 @@ inline constexpr std::uint32_t kAddsDrains = 1 << 4;
 // Those two, and three that only 0.10.0 asks for. A router that lacks any is older, and is not supported.
 inline constexpr std::uint32_t kBaseFeatures = 0x1f;
 
+// Its bundles share flows (rule T13). It needs no other router, and only tells `show flow`.
+inline constexpr std::uint32_t kSharesBundles = 1 << 9;
+
 // Of this release.
-inline constexpr std::uint32_t kFeatures = kBaseFeatures;
+inline constexpr std::uint32_t kFeatures = kBaseFeatures | kSharesBundles;
 
 inline std::uint32_t features_of(const Advert& first_part) {
   return ByteReader(first_part.item(AdvertItem::kFeatures)).read<std::uint32_t>();

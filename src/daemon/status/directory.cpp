@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/input/input_error.hpp"
+#include "core/wire/features.hpp"
 #include "core/wire/port_labels.hpp"
 
 namespace plantain {
@@ -28,6 +29,7 @@ Directory::Directory(const TopologySnapshot& snapshot) : descriptions_(snapshot.
       whole.drained = part.drained;
       whole.name = part.name;
       whole.withholding = part.withholding;
+      entry.shares_bundles = (features_of(advert) & kSharesBundles) != 0;
     }
     if (advert.key().holds_links())
       std::ranges::copy(down_links_in(part), std::back_inserter(entry.down_links));

@@ -25,6 +25,7 @@ class Directory {
     std::vector<LinkDelay> delays;
     std::set<PortNumber> standby;
     std::vector<DownLink> down_links;
+    bool shares_bundles = false;
     bool reachable = false;
   };
 

@@ -7,9 +7,9 @@
 namespace plantain::sim {
 
 // A drawn network, light traffic, and bursts of faults. The quiet after each burst is long enough to
-// judge recovery, and the last one to judge spreading too.
+// judge recovery, and the last one to judge spreading too. Bundles are made of the seed's usual network.
 Scenario draw_scenario(std::uint64_t seed, std::optional<std::size_t> routers = {},
-                       bool with_restarts = false);
+                       bool with_restarts = false, bool with_bundles = false);
 
 // Gives every link a capacity with room for the scenario's own traffic, and transfers that fill some of them.
 void add_transfers(Scenario& scenario);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -29,12 +30,16 @@ class RouteWatch {
     Instant replaced;
   };
 
+  bool leaves_by(const std::shared_ptr<const RouteTable>& routes, RouterId router, PortNumber port) const;
+  void note_own_costs(const Graph& graph, Instant until);
   bool could_be_shortest(RouterId router, PortNumber port) const;
 
   const std::set<Address>* troubled_;
   std::shared_ptr<const ForwardingTable> table_;
   GraphPtr latest_;
   std::deque<PastCost> past_;  // Of the latest's shape.
+  // Until when each of its ports has led to that neighbour at that cost, in any shape.
+  std::map<std::tuple<PortNumber, RouterId, Cost>, Instant> own_costs_;
 };
 
 }  // namespace plantain::sim

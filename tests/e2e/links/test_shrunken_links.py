@@ -65,16 +65,10 @@ def test_leaving_a_link_that_has_shrunk_loses_no_more_than_staying(simulate, see
         assert loss_from(second, leaving) <= loss_from(second, staying)
 
 
-class Owed(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=Owed, reason="the queue that gathered during the verdict is shed too")
 def test_a_failed_trial_costs_nothing_after_a_second(simulate):
     for seed in range(1, 25):
         report = simulate(TRIANGLE, legacy(4, shrink(0.1, 2, "bz"), shrink(1, 6)) + traffic(1000), seed)
-        if (loss := loss_from(2, report)) > 0.35:
-            raise Owed(f"{loss:.1%} was lost, where 31% does not fit")
+        assert loss_from(2, report) <= 0.35, seed  # 31% does not fit.
 
 
 def test_a_way_round_that_proved_too_small_is_not_tried_again_until_it_is_mended(simulate):
@@ -259,9 +253,13 @@ def test_tcp_that_fills_a_queue_of_a_second_at_once_ends_no_session(network):
     assert [near.port(far)["counters"]["times_down"] for near, far in ((a, b), (b, a))] == [0, 0]
 
 
+with_older_routers = pytest.mark.parametrize("older", ["", "a", "bc"], ids=["alone", "by 0.10.0", "beside 0.10.0"])
+
+
 @pytest.mark.root
-def test_a_shrunken_link_is_left_again_after_a_surge_and_after_a_restart(network):
-    a, b, c = build(network, "ab ac bc", mode="legacy")
+@with_older_routers
+def test_a_shrunken_link_is_left_again_after_a_surge_and_after_a_restart(network, released, older):
+    a, b, c = build(network, "ab ac bc", mode="legacy", programs={name: released("0.10.0") for name in older})
 
     def wait_for_route(*routers):
         wait_for(lambda: a.router.route_to(b.router) == list(routers), f"the route by {routers}")
@@ -281,8 +279,9 @@ def test_a_shrunken_link_is_left_again_after_a_surge_and_after_a_restart(network
 
 
 @pytest.mark.root
-def test_a_slightly_lossy_link_stays_in_use_while_its_way_round_is_too_small(network):
-    a, b, c = build(network, "ab ac bc", mode="legacy")
+@with_older_routers
+def test_a_slightly_lossy_link_stays_in_use_while_its_way_round_is_too_small(network, released, older):
+    a, b, c = build(network, "ab ac bc", mode="legacy", programs={name: released("0.10.0") for name in older})
     set_capacity(a, b, 100)
     set_capacity(a, c, 3)
     first = Stream(a, b, 6)

@@ -443,7 +443,7 @@ TEST(Room, AnOverloadOfOtherTrafficSendsNoSlightlyLossyLinksTrafficToAThinWay) {
   expect_no_loss(story, 0s);
 }
 
-double loss_after_dips_of_a_lossy_links_way_round(std::uint64_t seed) {
+double loss_after_dips_of_a_lossy_links_way_round(std::uint64_t seed, Duration span) {
   LoadStory story =
       triangle({kA, kB, 10, kStated, 10, 100ms}, 10, kStated, {{0s, Offer{0, 5}}, {5s, SetLoss{0, 0.5}}});
   for (int dip = 0; dip < 3; ++dip) {
@@ -451,13 +451,13 @@ double loss_after_dips_of_a_lossy_links_way_round(std::uint64_t seed) {
     story.steps.push_back({10500ms + dip * 5s, SetRate{2, 10}});
   }
   story.seed = seed;
-  return loss_after(story, 2s, 3s);
+  return loss_after(story, 2s, span);
 }
 
 TEST(Room, ALossyLinkIsMostlyLeftInTimeAfterItsWayRoundHasDippedRepeatedly) {
   int late = 0;
   for (std::uint64_t seed = 1; seed <= 10; ++seed)
-    late += loss_after_dips_of_a_lossy_links_way_round(seed) > kMostLoss ? 1 : 0;
+    late += loss_after_dips_of_a_lossy_links_way_round(seed, 3s) > kMostLoss ? 1 : 0;
   EXPECT_LE(late, 3);
 }
 
@@ -474,15 +474,14 @@ TEST(Room, StillStaysOnALinkThatHasShrunkByUnderATenth) {
 }
 
 // Once it enters at c, it would lose 39% on the shrunken link.
-TEST(Room, StillKeepsALinkOutOnceItsTrafficBeginsToCrossAFarLargerOverload) {
+TEST(Room, ALinkReturnsOnceItsTrafficBeginsToCrossAFarLargerOverload) {
   LoadStory story = beside_a_far_larger_overload({2s, SetRate{2, 2}});
   story.demands = {{kC, {kB}}, {kC, {kA}}, {kA, {kB}}};
   story.steps.front() = {0s, Offer{2, 3}};
   story.steps.push_back({7s, Offer{2, 0}});
   story.steps.push_back({7s, Offer{0, 3}});
-  const double lost = loss_after(story, 2s, 5s);
-  EXPECT_LT(lost, 0.8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lost, 0.45), "lost");
+  for (story.seed = 1; story.seed <= 3; ++story.seed)
+    EXPECT_LT(loss_after(story, 2s, 5s), 0.45) << story.seed;
 }
 
 TEST(Room, StillForgetsAShrunkenLinkIfBothItsRoutersRestartAtOnce) {
@@ -494,19 +493,16 @@ TEST(Room, StillForgetsAShrunkenLinkIfBothItsRoutersRestartAtOnce) {
 TEST(Room, StillLeavesALossyLinkLateAfterSomeDipsOfItsWayRound) {
   double lost = 0;
   for (std::uint64_t seed = 1; seed <= 400 && lost <= kMostLoss; ++seed)
-    lost = loss_after_dips_of_a_lossy_links_way_round(seed);
-  EXPECT_LT(lost, 0.5);
+    lost = loss_after_dips_of_a_lossy_links_way_round(seed, 5s);
+  EXPECT_LT(lost, 0.3);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
 }
 
-// One run in 70 fails: a probe makes the link slow down, and it is costed out for a few seconds.
-TEST(Room, StillCostsOutAShrunkenLinkThatAPairNeedsNowAndThen) {
+// A probe that made the link slow down once got it costed out, in one run of 70.
+TEST(Room, NeverCostsOutAShrunkenLinkThatAPairNeeds) {
   LoadStory story = pair_that_needs_its_shrunken_link();
-  double lost = 0;
-  for (story.seed = 38; story.seed <= 600 && lost <= kMostLoss; ++story.seed)
-    lost = loss_after(story, 5s, 15s);
-  EXPECT_LT(lost, 0.1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
+  for (story.seed = 38; story.seed <= 137; ++story.seed)
+    EXPECT_LE(loss_after(story, 5s, 15s), kMostLoss) << story.seed;
 }
 
 // One run in six fails.
@@ -523,24 +519,21 @@ TEST(Room, StillSpreadsLateOverSevenWaysOfUnknownRate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
 }
 
-TEST(Room, StillSettlesLateAmongSeveralShrunkenLinks) {
+TEST(Room, SettlesAmongSeveralShrunkenLinks) {
   LoadStory story = legacy(2, {{kA, kB, 12}, {kA, kB, 3, kStated, 11}, {kA, kB, 3, kStated, 12}},
                            {{0s, Offer{0, 5}}, {2s, SetRate{0, 2.8}}, {6s, SetRate{1, 1.3}}});
   story.modes[kA] = Mode::kMultipath;
   double lost = 0;
   for (story.seed = 1; story.seed <= 10; ++story.seed) lost += loss_after(story, 5s, 10s) / 10;
-  // One run in ten fails.
-  for (; story.seed <= 200 && lost <= kMostLoss; ++story.seed) lost = loss_after(story, 5s, 10s) / 10;
-  EXPECT_LT(lost, 0.02);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
+  for (; story.seed <= 50 && lost <= kMostLoss; ++story.seed) lost = loss_after(story, 5s, 10s) / 10;
+  EXPECT_LE(lost, kMostLoss) << story.seed - 1;
 }
 
-TEST(Room, StillTriesAWayOfUnknownRateSecondsAfterASlightLossBegins) {
+TEST(Room, ASlightLossSendsNoTrafficToAWayOfUnknownRate) {
   LoadStory story = triangle({kA, kB, 10}, 2, kUnstated, {{0s, Offer{0, 5}}, {2s, SetLoss{0, 0.01}}});
   double worst = 0;
   for (story.seed = 1; story.seed <= 20; ++story.seed) worst = std::max(worst, loss_after(story, 2s, 10s));
-  EXPECT_LT(worst, 0.1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, kMostLoss), "worst");
+  EXPECT_LE(worst, kMostLoss);
 }
 
 TEST(Room, ALongLossyLinkIsLeftInTime) {

@@ -13,6 +13,13 @@ void InboundStream::note_overtaken(std::uint64_t last) {
   overtaken_ = last;
 }
 
+void InboundStream::note_interleaved(Instant now) {
+  constexpr unsigned kMany = 64;
+  if (++interleaved_ < kMany) return;
+  interleaved_ = 0;
+  if (now < std::exchange(counted_from_, now) + kReviewInterval) interleaved_until_ = now + kReviewInterval;
+}
+
 void InboundStream::note_copy(std::uint64_t counter, Transmission transmission, bool is_accepted) {
   if (transmission == Transmission::kRepair) return needless_.note_repair(counter, is_accepted);
   needless_.note_refused_first(counter);
