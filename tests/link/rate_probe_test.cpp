@@ -139,7 +139,8 @@ std::ptrdiff_t lost_on_uplinks_with_no_queue(std::uint64_t seed, const ProbeOrde
 }
 
 TEST(RateProbe, CostsNextToNothingOnANearlyFullUplinkWithNoQueue) {
-  EXPECT_LE(lost_beside_probes({.delay = 80ms, .mbps = 6, .queue = 5ms}, 5, 4), 1);
+  EXPECT_EQ(lost_beside_probes({.delay = 80ms, .mbps = 6, .queue = 5ms}, 5, 4), 0);
+  EXPECT_EQ(lost_on_uplinks_with_no_queue(1), 0);
   std::ptrdiff_t lost = 0;
   for (std::uint64_t seed = 1; seed <= 5; ++seed) lost += lost_on_uplinks_with_no_queue(seed);
   EXPECT_LE(lost, 20);
@@ -156,22 +157,20 @@ TEST(RateProbe, StillCostsPacketsOnAFullUplinkWithNoQueue) {
 }
 
 TEST(RateProbe, FailsUntilTheLinkIsMendedAndNeverCostsItOut) {
-  for (const std::uint64_t capabilities : {kCapabilities, std::uint64_t{0}}) {
-    for (const Duration delay : {1ms, 40ms}) {
-      for (const Duration queue : {5ms, 50ms, 2000ms}) {
-        for (const double mbps : {1.0, 4.0, 8.5}) {
-          SCOPED_TRACE(::testing::Message() << delay / 1ms << " ms, " << queue / 1ms << " ms, " << mbps);
-          TwoEnds pair(1, {2, 2}, capabilities);
-          pair.set_both({.delay = delay, .mbps = mbps, .queue = queue});
-          settle(pair);
-          order(pair, kOrder);
-          pair.run_for(5s);
-          EXPECT_EQ(passes(pair), 0);
-          pair.ends[0].fibre.mbps = kProbeMbps;
-          pair.run_for(2200ms);
-          EXPECT_GT(passes(pair), 0);
-          EXPECT_FALSE(pair.was_ever_costed_out());
-        }
+  for (const Duration delay : {1ms, 40ms}) {
+    for (const Duration queue : {5ms, 50ms, 2000ms}) {
+      for (const double mbps : {1.0, 4.0, 8.5}) {
+        SCOPED_TRACE(::testing::Message() << delay / 1ms << " ms, " << queue / 1ms << " ms, " << mbps);
+        TwoEnds pair(1, {2, 2});
+        pair.set_both({.delay = delay, .mbps = mbps, .queue = queue});
+        settle(pair);
+        order(pair, kOrder);
+        pair.run_for(5s);
+        EXPECT_EQ(passes(pair), 0);
+        pair.ends[0].fibre.mbps = kProbeMbps;
+        pair.run_for(2200ms);
+        EXPECT_GT(passes(pair), 0);
+        EXPECT_FALSE(pair.was_ever_costed_out());
       }
     }
   }

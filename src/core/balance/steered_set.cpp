@@ -6,8 +6,10 @@
 #include <cmath>
 #include <limits>
 
+#include "core/balance/bundle_prices.hpp"
 #include "core/balance/price_scale.hpp"
 #include "core/paths/shared_risk.hpp"
+#include "core/routing/bundle.hpp"
 
 namespace plantain {
 namespace {
@@ -231,10 +233,17 @@ SteeredSet::Division SteeredSet::divide(Indexes carriers, const SteeringContext&
                 .in_planned_pair = path.in_planned_pair};
     if (crosses_shrunken_link(*context.views[kLatest], path.edges))
       offer.length = std::min(offer.length, kLengthByShrunkenLink);
+    const Candidate& first = held_[carriers[0]];
+    if (first.was_default)
+      offer.members_shared = members_shared(first.edges, path.edges, *context.views[kLatest]);
     for (const EdgeIndex edge : path.edges) {
       const double price = (*context.prices)[edge];
       for (std::size_t other = 0; other < carriers.size() && price > 0; ++other)
         offer.common_price[other] += absl::c_linear_search(held_[carriers[other]].edges, edge) ? price : 0;
+    }
+    for (std::size_t other = 0; other < carriers.size() && path.was_default; ++other) {
+      offer.common_price[other] += price_on_other_members(path.edges, held_[carriers[other]].edges,
+                                                          *context.views[kLatest], *context.prices);
     }
     for (std::size_t other = 0; other < carriers.size(); ++other)
       offer.disjoint_from |= (path.disjoint_from >> carriers[other] & 1U) << other;
@@ -420,6 +429,7 @@ std::shared_ptr<const PathGroup> SteeredSet::make_group(const Division& division
     const Candidate& path = held_[division.carriers[place]];
     if (division.own[place] + division.transit[place] == 0 && !has_pin_on(division.carriers[place])) continue;
     slots[division.carriers[place]] = members.size();
+    if (path.was_default && narrows_a_bundle(graph, path.edges)) steering.shared_route = members.size();
     steering.prices[members.size()] = static_cast<float>(path.price);
     steering.planned_shares[members.size()] =
         static_cast<float>(planned_buckets_[0] != kNoPath ? path.planned_share : place == 0);

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "core/balance/bundle_prices.hpp"
 #include "core/balance/load_reporter.hpp"
 #include "core/control/prefixes/prefix_keeper.hpp"
 #include "core/control/prefixes/start_watch.hpp"
 #include "core/control/steering/link_advisor.hpp"
 #include "core/control/steering/own_paths.hpp"
+#include "core/control/topology/bundle_keeper.hpp"
 #include "core/control/topology/doubt_list.hpp"
 #include "core/control/topology/failure_list.hpp"
 #include "core/control/topology/graph_builder.hpp"
@@ -100,15 +102,13 @@ struct ControlPlane::Parts {
       prefixes.read(key, now);
     } else {
       const AdvertContent content = link_state.database().find(key)->content();
-      const OverrunReport overruns = decode_overrun_report(content);
-      ways_round.hear(key.origin, overruns, now);
-      if (!overruns.links.empty()) advisor.note_overrun(now);
+      advisor.hear(key.origin, decode_overrun_report(content), now);
       delays.hear(key.origin, decode_delay_report(content));
       LoadReport report = decode_load_report(content);
-      load.hear(key.origin, report);
-      for (const PortNumber port : ways_round.hear(key.origin, report, now))
+      for (const PortNumber port : load.hear(key.origin, report))
         load.note_rise(key.origin == table->self ? port : PortNumber::kNone);
-      if (own_paths) own_paths->hear(key.origin, std::move(report));
+      if (own_paths)
+        own_paths->hear(key.origin, with_bundles_as_one(std::move(report), key.origin, *views.latest()));
       if (own_paths) own_paths->hear(key.origin, decode_move_notice(content), now);
     }
   }
@@ -144,10 +144,10 @@ struct ControlPlane::Parts {
     auto paths = own_paths ? own_paths->table() : nullptr;
     auto sampler = own_paths ? own_paths->flow_sampler() : nullptr;
     if (!ports_changed && routes.is_in(*table) && paths == table->paths && sampler == table->flow_sampler &&
-        prefixes.table() == table->prefixes && failures.table() == table->failed_links &&
-        doubts.table() == table->doubted_links && doubts_bind_pairs() == table->doubts_bind_pairs &&
-        fast_reroute == table->fast_reroute && limits.table() == table->packet_limits &&
-        advisor.sampled_ports() == table->sampled_ports) {
+        prefixes.table() == table->prefixes && bundles.table() == table->bundles &&
+        failures.table() == table->failed_links && doubts.table() == table->doubted_links &&
+        doubts_bind_pairs() == table->doubts_bind_pairs && fast_reroute == table->fast_reroute &&
+        limits.table() == table->packet_limits) {
       return;
     }
     auto next = std::make_shared<ForwardingTable>(*table);
@@ -156,12 +156,12 @@ struct ControlPlane::Parts {
     next->paths = std::move(paths);
     next->flow_sampler = std::move(sampler);
     next->prefixes = prefixes.table();
+    next->bundles = bundles.table();
     next->failed_links = failures.table();
     next->doubted_links = doubts.table();
     next->doubts_bind_pairs = doubts_bind_pairs();
     next->fast_reroute = fast_reroute;
     next->packet_limits = limits.table();
-    next->sampled_ports = advisor.sampled_ports();
     table = std::move(next);
     shell.publish(table);
   }
@@ -171,6 +171,7 @@ struct ControlPlane::Parts {
   GraphBuilder builder;
   OrderedViews views;
   RouteKeeper routes;
+  BundleKeeper bundles;
   FailureList failures;
   DoubtList doubts;
   bool doubts_cut_off = false;  // Perhaps.
@@ -183,8 +184,7 @@ struct ControlPlane::Parts {
   MoveNotice reported_moves;
   DelayReporter own_delays;
   LinkDelays delays;
-  WaysRound ways_round;
-  LinkAdvisor advisor{ways_round};
+  LinkAdvisor advisor;
   std::optional<OwnPaths> own_paths;  // A legacy router has none.
 };
 
@@ -194,8 +194,9 @@ ControlPlane::ControlPlane(RouterSettings settings, PathSettings paths, Sequence
 
 ControlPlane::~ControlPlane() = default;
 
-void ControlPlane::receive(ByteView datagram, const Endpoint& sender, Instant now) {
-  parts_->link_state.receive(datagram, sender, now);
+void ControlPlane::receive(ByteView datagram, const Endpoint& sender, Instant now,
+                           const std::optional<IpAddress>& reached) {
+  parts_->link_state.receive(datagram, sender, now, reached);
 }
 
 void ControlPlane::receive_pulse(ByteView datagram, const Endpoint& sender, Instant arrived, Instant now) {
@@ -254,6 +255,7 @@ void ControlPlane::advance(Instant now) {
   if (const GraphPtr graph = parts.builder.take_graph(now, parts.link_state.slowness(now), pace)) {
     const std::vector<EdgeIndex> repriced = parts.views.learn(graph, now);
     for (const PortNumber port : ports_at_risk(*graph, settings().id, repriced)) parts.shell.check_link(port);
+    if (!repriced.empty()) parts.advisor.note_new_costs(*graph, repriced, now);
     parts.failures.follow(*graph, repriced);
     parts.doubts.learn(graph, repriced, now);
     parts.routes.learn(graph, repriced, parts.builder.take_missed_alarms(), now);
@@ -271,11 +273,12 @@ void ControlPlane::advance(Instant now) {
   parts.prefixes.advance(
       parts.routes.table(),
       parts.start.look(parts.link_state.ports(), *parts.routes.table(), settings().timers, now), now);
-  parts.limits.advance(parts.views.latest()->features);
+  parts.limits.advance();
   parts.end_start(now);
   if (moves.opens_ways) parts.load.note_new_ways(now);
   parts.link_state.hurry_for_neighbors([&](RouterId neighbor) { return parts.views.is_cut_off(neighbor); });
   if (parts.own_paths) parts.keep_paths(pace != Pace::kLater, now);
+  parts.bundles.follow(parts.views.installed(), settings(), news.ports);
   parts.publish(news.ports);
 }
 

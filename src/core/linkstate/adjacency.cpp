@@ -5,7 +5,6 @@
 
 #include "core/link/rate/pacer.hpp"
 #include "core/linkstate/crowded_beats.hpp"
-#include "core/wire/capabilities.hpp"
 
 namespace plantain {
 namespace {
@@ -34,7 +33,13 @@ constexpr Duration kLongDown = 2s;
 Adjacency::Adjacency(PortContext& context, const PortSettings& settings, Instant now)
     : context_(context), report_{.settings = settings, .since = now} {}
 
-std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endpoint& sender, Instant now) {
+std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endpoint& sender, Instant now,
+                                                  const std::optional<IpAddress>& reached) {
+  // Rule S1. Neither end names the other, and it was meant for whoever has some other address.
+  if (settings().goes_by_address() && hello.sent_to && reached && hello.sent_to != reached) {
+    if (!session_) report_.cause = LinkCause::kRelayed;
+    return Rejection::kRelayed;
+  }
   // A neighbour back from a pause answers the offers that waited for it, oldest first (rule S7).
   if (session_ && hello.stage != HelloStage::kOffer &&
       hello.sender.nonce == session_->channel.remote().nonce &&
@@ -54,7 +59,7 @@ std::optional<Rejection> Adjacency::receive_hello(const Hello& hello, const Endp
     context_.twin_heard = now;
     context_.shell.report(DuplicateId{});
   }
-  if (outcome.rejection == Rejection::kCannotEncrypt && !session_) report_.cause = LinkCause::kCannotEncrypt;
+  if (outcome.rejection == Rejection::kOldRelease && !session_) report_.cause = LinkCause::kOldRelease;
   if (!outcome.rejection) open_session(hello, sender, outcome, now);
   return outcome.rejection;
 }
@@ -80,7 +85,6 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
   report_.neighbor = hello.sender.router;
   may_lead_elsewhere_ = false;
 
-  const std::uint64_t capabilities = shared_capabilities(outcome.local, hello.sender);
   LinkSession link{
       .epoch = ++context_.last_epoch,
       .port = settings().number,
@@ -89,18 +93,17 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
       .neighbor_address = sender,
       .outlet = settings().outlet,
       .datagram_capacity = datagram_capacity(std::min(settings().mtu, hello.mtu), sender.address.family),
-      .capabilities = capabilities,
+      .capabilities = shared_capabilities(outcome.local, hello.sender),
       .is_roaming_end = hello.sender.wants_locators};
-  session_ = std::make_unique<Session>(Session{
-      SecureChannel(std::move(link), outcome.local, hello.sender, keys_),
-      KeyAgreement(outcome.local, hello.sender, keys_, context_.shell),
-      Whereabouts(sender, settings().roams && (capabilities & kSendsLocators) != 0,
-                  std::exchange(sightings_, {})),
-      Flooder(timers.beat, outcome.round_trip, capabilities), outcome.round_trip, now, outcome.reply});
+  session_ = std::make_unique<Session>(
+      Session{SecureChannel(std::move(link), outcome.local, hello.sender, keys_),
+              KeyAgreement(outcome.local, hello.sender, keys_, context_.shell),
+              Whereabouts(sender, settings().roams, std::exchange(sightings_, {})),
+              Flooder(timers.beat, outcome.round_trip), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
   session_->was_long_down = hello.was_long_down;
-  // A neighbour that states no digest would count such a hello as a replay.
-  if (hello.database_digest != 0) session_->show_digest_at = now + kShowDigestInterval;
+  if (hello.stage == HelloStage::kAnswer) session_->channel.veil();
+  session_->show_digest_at = now + kShowDigestInterval;
   if (outcome.early_keys) session_->agreement.begin_with(*outcome.early_keys);
   session_->channel.use(session_->agreement.ciphers(now));
   if (settings().roams) follow_neighbor();
@@ -153,10 +156,9 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   context_.ports_changed |= message->status.lateness != session.neighbor.lateness;
   if (message->status.acknowledged != session.neighbor.acknowledged) session.awaited_since = now;
   session.neighbor = message->status;
-  // With items, such a neighbour asks only for their acknowledgement. Without asking, they stand for a beat.
-  const bool has_calm_items = !is_bare && (session.channel.session()->capabilities & kFloodsCalmly) != 0;
-  const bool is_unawaited = has_calm_items && !message->status.waiting;
-  session.owes_beat |= message->status.waiting && !has_calm_items;
+  // With items, a neighbour asks only for their acknowledgement. Without asking, they stand for a beat.
+  const bool is_unawaited = !is_bare && !message->status.waiting;
+  session.owes_beat |= is_bare && message->status.waiting;
   if (header.kind != DatagramKind::kPulse) session.heard_beside_pulses = now;
   if (now < session.heard_beside_pulses + kPulsesKeepSession) session.heard = now;
   session.flooder.on_status(message->status, context_.database, now);
@@ -274,8 +276,6 @@ void Adjacency::show_digest(Instant now) {
 
 void Adjacency::apply_encrypt_setting(Instant now) {
   if (!session_) return;
-  if (settings().encrypt && (session_->channel.session()->capabilities & kCanEncrypt) == 0)
-    return leave(now, LinkCause::kCannotEncrypt);
   session_->agreement.demand(settings().encrypt, now);
   agree_keys(now);
 }
@@ -317,7 +317,9 @@ void Adjacency::set_carrier(bool present, Instant now) {
 void Adjacency::hear_verdict(const LinkVerdict& verdict, Instant now) {
   if (!session_ || verdict.epoch != session_->channel.session()->epoch) return;
   const bool was_silent = standing_.liveness() >= Liveness::kSilent || status() == LinkStatus::kSuspect;
+  const bool was_withdrawn = standing_.is_withdrawn();
   standing_.hear(verdict, now);
+  context_.ports_changed |= standing_.is_withdrawn() != was_withdrawn;
   session_->findings.hear(verdict, now);
   if (was_silent && standing_.liveness() == Liveness::kAlive) session_->flooder.resend_unacknowledged();
 }
@@ -340,8 +342,8 @@ bool Adjacency::is_suspect(Instant now) {
   const bool is_known = back && back->condition == LinkCondition::kSuspect;
   session_->findings.note_far_alarm(is_known && context_.trust.has_seen_stalls(now),
                                     now + context_.settings.timers.suspect);
-  const bool becomes_so =
-      now >= end_of_hesitation() || (!is_known && context_.trust.believes(context_.settings.id, link, now));
+  const bool becomes_so = standing_.is_withdrawn() || now >= end_of_hesitation() ||
+                          (!is_known && context_.trust.believes(context_.settings.id, link, now));
   session_->proof = becomes_so ? proof : FailureProof::kNone;
   return becomes_so;
 }
@@ -451,8 +453,8 @@ bool Adjacency::is_resting(Instant now) const {
            (flooder.waits_for_beats() && !flooder.is_trusted(now)));
 }
 
-// Rule S8. Where some router would take part of the prefixes for all, only one that has just started and has
-// no second neighbour to pass them to may go ahead without them.
+// Rule S8. While no router has many prefixes there is no hurry, except for one that has just started and has
+// no second neighbour.
 bool Adjacency::knows_enough(Instant now) const {
   const bool is_new_leaf = !context_.has_joined && context_.settings.ports.size() == 1;
   const Timers& timers = context_.settings.timers;
@@ -500,13 +502,17 @@ void Adjacency::update_status(Instant now) {
   }
   context_.ports_changed |=
       std::exchange(report_.loss_grade, standing_.loss_grade()) != standing_.loss_grade();
+  context_.ports_changed |= std::exchange(is_held_, is_held_for_failure(now)) != is_held_for_failure(now);
   if (is_suspect(now)) {
     set_status(LinkStatus::kSuspect, LinkCause::kSilence, now);
   } else if (standing_.loss_grade() > 0) {
     set_status(LinkStatus::kLossy, LinkCause::kLoss, now);
-  } else if (standing_.has_shrunk()) {
-    set_status(LinkStatus::kLossy, LinkCause::kShrunk, now);
-  } else if (standing_.is_held_down(now)) {
+  } else if (const LinkAdvice& advice = standing_.advice(); advice.remedy != Remedy::kNone) {
+    const LinkCause other = is_held_down(now)  ? LinkCause::kHeldDown
+                            : advice.had_grade ? LinkCause::kLoss
+                                               : LinkCause::kOverflow;
+    set_status(LinkStatus::kLossy, advice.has_shrunk ? LinkCause::kShrunk : other, now);
+  } else if (is_held_) {
     set_status(LinkStatus::kLossy, LinkCause::kHeldDown, now);
   } else {
     set_status(LinkStatus::kUp, LinkCause::kNone, now);
@@ -629,7 +635,7 @@ void Adjacency::look_for_pulse(Instant now) {
 bool Adjacency::sends_pulses(Instant now) const {
   if (status() != LinkStatus::kUp || !context_.shell.carries_pulses()) return false;
   const LinkSession& link = *session_->channel.session();
-  return (link.capabilities & kReadsPulses) != 0 && context_.settings.timers.quiet_beat() <= kPulseInterval &&
+  return context_.settings.timers.quiet_beat() <= kPulseInterval &&
          session_->pulses.is_idle(*link.shared, now);
 }
 
@@ -736,13 +742,12 @@ LinkTerms Adjacency::terms() const {
 }
 
 std::optional<AdvertLink> Adjacency::advertised() const {
-  if (status() < LinkStatus::kUp) return std::nullopt;
+  if (status() < LinkStatus::kUp || standing_.is_withdrawn()) return std::nullopt;
   LinkCondition condition = settings().drained ? LinkCondition::kDrained : LinkCondition::kClean;
   // There is one condition for a link, so either end's drain shows as one more degree of loss.
   const bool is_drained = settings().drained || session_->neighbor.drained;
   const LinkAdvice& advice = standing_.advice();
-  const bool is_only_dearer = report_.cause == LinkCause::kShrunk && advice.remedy == Remedy::kDearer;
-  if (status() == LinkStatus::kLossy && !is_only_dearer && !advice.is_needed)
+  if (advice.remedy == Remedy::kLastResort || (status() == LinkStatus::kLossy && is_held_))
     condition = lossy_condition(std::min(report_.loss_grade + (is_drained ? 1 : 0), kLossDegrees - 1));
   if (status() == LinkStatus::kSuspect) condition = LinkCondition::kSuspect;
   const std::uint32_t cost = std::max(settings().cost, advice.remedy == Remedy::kNone ? 0 : kDearerCost);
@@ -755,7 +760,6 @@ PortReport Adjacency::report() const {
   report.reason = reason();
   if (session_ && settings().roams) report.heard_at = session_->whereabouts.of(Channel::kControl);
   report.is_encrypted = session_ && session_->agreement.is_encrypted();
-  report.can_encrypt = session_ && (session_->channel.session()->capabilities & kCanEncrypt) != 0;
   if (session_ && session_->lacks_common_keys && report.cause == LinkCause::kNone)
     report.cause = LinkCause::kNoKeys;
   if (may_lead_elsewhere_) report.neighbor = RouterId::kNone;

@@ -37,7 +37,7 @@ struct PortContext {
   bool ports_changed = true;
   bool has_joined = false;
   bool measures_delays = false;
-  bool can_route_without_prefixes = false;  // Every router can, and some has many (rule S8).
+  bool can_route_without_prefixes = false;  // Some router has many (rule S8).
 
   std::uint64_t last_epoch = 0;
   Duration hesitation{};                // Before a silent link is costed out (rule L4).
@@ -50,7 +50,9 @@ class Adjacency {
  public:
   Adjacency(PortContext& context, const PortSettings& settings, Instant now);
 
-  std::optional<Rejection> receive_hello(const Hello& hello, const Endpoint& sender, Instant now);
+  // `reached` is the address of this router's at which it arrived, if that is known.
+  std::optional<Rejection> receive_hello(const Hello& hello, const Endpoint& sender, Instant now,
+                                         const std::optional<IpAddress>& reached = {});
   std::optional<Rejection> receive_sealed(const DatagramHeader& header, ByteView datagram,
                                           const Endpoint& sender, Instant now);
   // `source` sent it, and is null for the router's own.
@@ -61,6 +63,8 @@ class Adjacency {
   void note_accusation(Instant now);
   unsigned loss_grade() const { return standing_.loss_grade(); }
   void advise(LinkAdvice advice) { context_.ports_changed |= standing_.advise(advice); }
+  bool is_held_down(Instant now) const { return standing_.is_held_down(now); }
+  bool is_held_for_failure(Instant now) const { return standing_.is_held_for_failure(now); }
   void set_carrier(bool present, Instant now);
   void reconfigure(const PortSettings& settings, Instant now);
   // Silence so far was by other timers.
@@ -88,7 +92,6 @@ class Adjacency {
   LinkStatus status() const { return report_.status; }
   Instant since() const { return report_.since; }
   RouterId neighbor() const { return report_.neighbor; }
-  bool is_held_down(Instant now) const { return standing_.is_held_down(now); }
   bool is_trusted(Instant now) const { return session_ && session_->flooder.is_trusted(now); }
   bool is_up_ahead_of_prefixes() const { return status() >= LinkStatus::kUp && !session_->synced; }
   // The neighbour is heard, and yet the two databases stay different.
@@ -207,6 +210,7 @@ class Adjacency {
   Instant held_unless_known_until_{};
   std::unique_ptr<Session> session_;
   LinkStanding standing_;
+  bool is_held_ = false;
 };
 
 }  // namespace plantain

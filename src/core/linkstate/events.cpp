@@ -22,9 +22,11 @@ std::string_view to_string(LinkCause cause) {
                               "held_down",
                               "data_blocked",
                               "shrunk",
-                              "cannot_encrypt",
+                              "old_release",
                               "no_keys",
-                              "neighbor_gave_up"};
+                              "neighbor_gave_up",
+                              "relayed",
+                              "overflow"};
   return kNames.at(raw(cause));
 }
 
@@ -37,8 +39,8 @@ std::string_view to_string(HealthReason reason) {
 
 std::string_view to_string(Rejection rejection) {
   constexpr std::array<std::string_view, kRejectionCount> kNames{
-      "malformed",     "wrong_version", "unknown_sender", "unknown_key",    "bad_tag",
-      "stale_session", "replay",        "unproven_offer", "wrong_neighbor", "cannot_encrypt"};
+      "malformed", "wrong_version",  "unknown_sender", "unknown_key", "bad_tag", "stale_session",
+      "replay",    "unproven_offer", "wrong_neighbor", "old_release", "relayed"};
   return kNames.at(raw(rejection));
 }
 

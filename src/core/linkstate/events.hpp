@@ -11,7 +11,7 @@
 
 namespace plantain {
 
-// A link is advertised from kUp on; kLossy and kSuspect are costed out.
+// A link is advertised from kUp on; kSuspect is costed out, and kLossy may be.
 enum class LinkStatus : std::uint8_t { kDown, kSyncing, kUp, kLossy, kSuspect };
 
 enum class LinkCause : std::uint8_t {
@@ -27,9 +27,11 @@ enum class LinkCause : std::uint8_t {
   kHeldDown,
   kDataBlocked,
   kShrunk,
-  kCannotEncrypt,
+  kOldRelease,
   kNoKeys,
   kNeighborGaveUp,  // It left since it did not hear this router.
+  kRelayed,
+  kOverflow,  // It is left for a loss of traffic, though it has no grade and has not shrunk.
 };
 
 enum class Rejection : std::uint8_t {
@@ -42,9 +44,10 @@ enum class Rejection : std::uint8_t {
   kReplay,
   kUnprovenOffer,  // Answered, since a new offer and a recorded one look alike.
   kWrongNeighbor,
-  kCannotEncrypt,
+  kOldRelease,
+  kRelayed,
 };
-inline constexpr std::size_t kRejectionCount = 10;
+inline constexpr std::size_t kRejectionCount = 11;
 
 // Lower-case words joined by underscores, fit for JSON keys and metric labels.
 std::string_view to_string(LinkStatus status);

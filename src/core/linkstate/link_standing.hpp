@@ -2,6 +2,7 @@
 // L5). Its penalties, for failures and for relapses, outlive a session.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "common/base/decaying_penalty.hpp"
@@ -26,12 +27,13 @@ class LinkStanding {
   Liveness liveness() const { return liveness_; }
   unsigned loss_grade() const { return loss_grade_; }
   HealthReason reason() const { return reason_; }
+  bool is_withdrawn() const { return std::ranges::any_of(verdicts_, &LinkVerdict::is_withdrawn); }
   // kNever while the link is not silent.
   Instant silent_since() const { return silent_since_; }
   // For longer than a false alarm lasts.
   bool has_fallen_silent(Instant now) const;
   bool is_held_down(Instant now) const { return now < std::max(held_until_, on_probation_until_); }
-  bool has_shrunk() const { return advice_.remedy != Remedy::kNone; }
+  bool is_held_for_failure(Instant now) const { return now < held_until_; }
   const LinkAdvice& advice() const { return advice_; }
 
  private:

@@ -10,9 +10,11 @@
 #include "common/base/spare_memory.hpp"
 #include "common/base/thread_priority.hpp"
 #include "core/linkstate/pulse_watch.hpp"
+#include "core/wire/features.hpp"
 #include "daemon/igp/igp_agent.hpp"
 #include "daemon/ports/udp_control_underlay.hpp"
 #include "daemon/process/watched_step.hpp"
+#include "runtime/udp/strand_sources.hpp"
 
 namespace plantain {
 namespace {
@@ -41,7 +43,8 @@ constexpr Duration kJunkMemory = 10s;
 constexpr Duration kStrangersInterval = 10ms;
 
 DataPlaneSettings data_plane_settings(const RouterConfig& config, const CustomerSide& customers,
-                                      const ControlUnderlay& control) {
+                                      const ControlUnderlay& control,
+                                      std::shared_ptr<const StrandSources> sources) {
   const int pulse_socket = control.descriptor(Channel::kData, Origin::kNeighbor);
   DataPlaneSettings settings{.listen = config.listen,
                              .workers = config.workers,
@@ -49,7 +52,8 @@ DataPlaneSettings data_plane_settings(const RouterConfig& config, const Customer
                              .udp_gro = config.udp_gro,
                              .udp_gso = config.udp_gso,
                              .batching = config.batching,
-                             .is_beside_igp = config.igp.has_value()};
+                             .is_beside_igp = config.igp.has_value(),
+                             .strand_sources = std::move(sources)};
   const AccessConfig& access = config.access;
   if (access.listen) settings.access = {*access.listen, access.peer, access.bundle, access.allow_remote};
   if (customers.device()) settings.tun = {customers.device(), access.tun_prefixes};
@@ -99,7 +103,8 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& fo
       sockets_(open_underlay(config, wiring), config.router.ports),
       succession_(config, wiring.outlives_restarts),
       customers_(config, succession_),
-      data_(data_plane_settings(config, customers_, underlay_), wiring.rewire_worker),
+      strand_sources_(config.igp ? std::make_shared<StrandSources>() : nullptr),
+      data_(data_plane_settings(config, customers_, underlay_, strand_sources_), wiring.rewire_worker),
       state_(folder),
       recorder_(config.router.id, plane_, data_, now_),
       on_event_(wiring.on_event),
@@ -197,17 +202,17 @@ void Router::watch_workers() {
 }
 
 void Router::read_datagrams(Poller::Sources ready, bool at_beat) {
-  const auto receive = [this](ByteView datagram, const Endpoint& sender) {
-    plane_.receive(datagram, sender, now_);
+  const auto receive = [this](const ReceivedMessage& message) {
+    plane_.receive(message.bytes, message.sender, now_, message.destination);
   };
   if ((ready & kControlSocket) || (at_beat && now_ - plane_.next_beat() > kLateTurn)) {
-    sockets_.read(Channel::kControl, receive);
+    sockets_.read_messages(Channel::kControl, Origin::kNeighbor, receive);
   }
   if (now_ >= plane_.next_look() || (at_beat && sockets_.has_roaming_neighbor())) read_pulses();
   if (at_beat || (ready & kBeatSocket)) read_beats(at_beat);
   if (ready & kStrangers) {
     for (const Channel channel : {Channel::kControl, Channel::kBeat})
-      sockets_.read(channel, receive, Origin::kStranger);
+      sockets_.read_messages(channel, Origin::kStranger, receive);
   }
   pace_strangers(ready & kStrangers);
 }
@@ -238,10 +243,10 @@ void Router::pace_strangers(bool were_read) {
 
 // Beats can wait for the next beat, but junk that waited with them would fill the socket and shut them out.
 void Router::read_beats(bool at_beat) {
-  sockets_.read(Channel::kBeat, [this](ByteView datagram, const Endpoint& sender) {
+  sockets_.read_messages(Channel::kBeat, Origin::kNeighbor, [this](const ReceivedMessage& message) {
     refused_ = false;
-    plane_.receive(datagram, sender, now_);
-    if (refused_) junk_bytes_ += datagram.size() + kSocketBytesPerDatagram;
+    plane_.receive(message.bytes, message.sender, now_, message.destination);
+    if (refused_) junk_bytes_ += message.bytes.size() + kSocketBytesPerDatagram;
   });
   if (!at_beat) return;
   if (std::exchange(junk_bytes_, 0) >= kMuchJunk) junk_until_ = now_ + kJunkMemory;
@@ -320,7 +325,7 @@ void Router::leave() {
 void Router::change_settings(RouterSettings settings) {
   settings.drained |= stop_.has_value();
   settings.prefixes_drained |= stop_.has_value();
-  settings.prefixes = customers_.prefixes();
+  settings.prefixes = igp_ ? igp_->without_moved(customers_.prefixes()) : customers_.prefixes();
   interfaces_.fill_in(settings.ports);
   plane_.reconfigure(with_presumed_drains(std::move(settings)), path_settings_, now_);
   sockets_.set_ports(plane_.settings().ports);  // Only now, since a removed port says goodbye.
@@ -364,14 +369,16 @@ void Router::set_trial_end(Instant end) {
 }
 
 void Router::follow_igp(std::shared_ptr<const IgpState> state) {
+  const bool has_same_prefixes = igp_->moved == state->moved;
   igp_ = std::move(state);
+  igp_->set_sources(*strand_sources_);
   customers_.avoid(igp_->is_detour);
   interfaces_.set_names(igp_->interfaces());
   interfaces_.look_up();
   RouterSettings next = settings();
   next.ports = igp_->port_settings();
   interfaces_.fill_in(next.ports);
-  if (next.ports == settings().ports) return;
+  if (next.ports == settings().ports && has_same_prefixes) return;
   change_settings(std::move(next));
   update_carrier();
 }
@@ -403,6 +410,7 @@ HealthSnapshot Router::health() {
       .neighbor_names = recorder_.neighbor_names(),
       .prices = plane_.load_report(),
       .standby = standby_.status(plane_),
+      .old_routers = plane_.routers_without(kBaseFeatures),
       .classes = settings().classes,
       .missing_interfaces = interfaces_.missing(),
       .table = plane_.table(),

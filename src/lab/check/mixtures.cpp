@@ -25,9 +25,13 @@ class Search {
                                            : costs_[end.link][end.far().side].lowest;
                               })),
         mixtures_left_(max_mixtures) {
-    // A lower port wins a tie (T3).
-    for (const LinkIndex link : topology.links_of(source_).first(raw(port_at(topology, hop)) - 1)) {
-      std::uint64_t& cost = costs_[link][end_at(topology, link, source_).side].highest;
+    // A lower port wins a tie (T3), and a bundle counts as its lowest (T13).
+    for (const LinkIndex link : topology.links_of(source_)) {
+      auto& [lowest, cost] = costs_[link][end_at(topology, link, source_).side];
+      const std::uint64_t own = costs_[hop.link][hop.side].lowest;
+      if (topology.links()[link].other(source_) == router_at(topology, hop.far()) && lowest <= own &&
+          own <= cost)
+        break;
       cost -= cost > 0 && cost < kFar ? 1 : 0;
     }
   }
@@ -105,6 +109,13 @@ std::vector<PortNumber> default_ports(const Topology& topology, const CostRanges
       ports[router] = topology.links()[*first].port_at(router);
   }
   return ports;
+}
+
+bool may_share_a_bundle(const Topology& topology, const CostRanges& costs, LinkEnd one, LinkEnd other) {
+  const CostRange& a = costs[one.link][one.side];
+  const CostRange& b = costs[other.link][other.side];
+  return router_at(topology, one.far()) == router_at(topology, other.far()) &&
+         std::max(a.lowest, b.lowest) <= std::min({a.highest, b.highest, kFar - 1});
 }
 
 std::optional<bool> begins_a_default_route(const Topology& topology, CostRanges costs, LinkEnd hop,

@@ -7,7 +7,7 @@
 namespace plantain {
 namespace {
 
-constexpr Duration kTimeStep = 250ms;
+constexpr Duration kRouteTimeStep = 250ms;
 constexpr std::size_t kMostKept = 10'000;
 
 }  // namespace
@@ -60,10 +60,33 @@ CostRange PossibleViews::true_range(LinkEnd end, Duration from, Duration to) con
   return range;
 }
 
+PossibleRoutes::Question PossibleRoutes::question_of(const Hop& hop, RouterIndex destination) const {
+  const std::optional<HeardViews::Period> heard = views_.heard().period_behind(hop.router, hop.time);
+  return {heard, heard ? 0 : hop.time / kRouteTimeStep, destination};
+}
+
+bool PossibleRoutes::takes_bundle(const Hop& hop, PortNumber named) {
+  const std::optional<LinkIndex> link = topology_.link_at(hop.router, named);
+  if (!link || hop.link == kNoLink) return false;
+  const TopologyLink& one = topology_.links()[*link];
+  const TopologyLink& other = topology_.links()[hop.link];
+  if (!std::ranges::is_permutation(one.tags, other.tags) ||
+      !std::ranges::is_permutation(one.risk_groups, other.risk_groups))
+    return false;
+  if (bundled_.size() == kMostKept) bundled_.clear();
+  const Question question = question_of(hop, hop.router);
+  const auto [entry, is_new] = bundled_.try_emplace({question, *link, hop.link});
+  if (is_new) {
+    entry->second =
+        may_share_a_bundle(topology_, costs_for(question).by_link, end_at(topology_, *link, hop.router),
+                           end_at(topology_, hop.link, hop.router));
+  }
+  return entry->second;
+}
+
 std::optional<bool> PossibleRoutes::allows(const Hop& hop, RouterIndex destination) {
   if (known_.size() == kMostKept) known_.clear();
-  const std::optional<HeardViews::Period> heard = views_.heard().period_behind(hop.router, hop.time);
-  const Question question{heard, heard ? 0 : hop.time / kTimeStep, destination};
+  const Question question = question_of(hop, destination);
   const auto [entry, is_new] = known_.try_emplace(question);
   Answers& answers = entry->second;
   if (is_new) {
@@ -85,8 +108,8 @@ std::optional<bool> PossibleRoutes::allows(const Hop& hop, RouterIndex destinati
 PossibleViews::Costs PossibleRoutes::costs_for(const Question& question) const {
   if (question.heard)
     return {std::vector(topology_.routers().size(), true), views_.heard().costs_in(*question.heard)};
-  return views_.costs_around(question.destination, question.step * kTimeStep,
-                             (question.step + 1) * kTimeStep + kClockDoubt);
+  return views_.costs_around(question.destination, question.step * kRouteTimeStep,
+                             (question.step + 1) * kRouteTimeStep + kClockDoubt);
 }
 
 }  // namespace plantain

@@ -13,17 +13,16 @@ namespace {
 // What the third promise allows for recovery.
 constexpr Duration kJustPast = 2s;
 
-bool leaves_by(const std::shared_ptr<const RouteTable>& routes, RouterId router, PortNumber port) {
-  return routes && raw(router) < routes->size() && (*routes)[raw(router)].port == port;
-}
-
 }  // namespace
 
 void RouteWatch::note_installed(std::shared_ptr<const ForwardingTable> table, Instant now) {
   table_ = std::move(table);
   while (!past_.empty() && now >= past_.front().replaced + kJustPast) past_.pop_front();
+  std::erase_if(own_costs_, [now](const auto& entry) { return entry.second <= now - kJustPast; });
   if (!table_->recent_costs || table_->recent_costs->latest == latest_) return;
   const GraphPtr before = std::exchange(latest_, table_->recent_costs->latest);
+  if (before) note_own_costs(*before, now);
+  note_own_costs(*latest_, kNever);
   if (!before || before->shape != latest_->shape) return past_.clear();
   for (const EdgeIndex edge : edges_with_other_cost(*before, *latest_))
     past_.push_back({edge, before->costs[edge], now});
@@ -53,6 +52,26 @@ bool RouteWatch::could_be_shortest(RouterId router, PortNumber port) const {
   const Edge& hop = shape.edges()[first];
   const Cost by_port = add_costs(lowest.costs[first], RouteTree(lowest, hop.to)[*end].distance);
   return by_port != kUnusable && by_port <= RouteTree(highest, hop.from)[*end].distance;
+}
+
+// Where a route names a bundle, any member will do (rule T13).
+bool RouteWatch::leaves_by(const std::shared_ptr<const RouteTable>& routes, RouterId router,
+                           PortNumber port) const {
+  if (!routes || raw(router) >= routes->size()) return false;
+  const PortNumber named = (*routes)[raw(router)].port;
+  return port == named || std::ranges::any_of(own_costs_, [&](const auto& entry) {
+           const auto& [member, neighbor, cost] = entry.first;
+           return member == port && own_costs_.contains({named, neighbor, cost});
+         });
+}
+
+void RouteWatch::note_own_costs(const Graph& graph, Instant until) {
+  const GraphShape& shape = *graph.shape;
+  const NodeIndex self = shape.node_of(table_->self).value_or(0);
+  for (EdgeIndex edge = shape.first_edge(self); edge < shape.end_edge(self); ++edge) {
+    if (graph.costs[edge] != kUnusable)
+      own_costs_[{shape.edges()[edge].port, shape.far_end(edge).router, graph.costs[edge]}] = until;
+  }
 }
 
 bool RouteWatch::allows(const PacketEvent& event) const {

@@ -34,15 +34,14 @@ constexpr Duration kLongestSleep = kReviewInterval * 3 / 2;
 constexpr std::size_t kMostWaitingReports = 16 << 10;
 constexpr int kWorkerNice = 5;
 
-bool all_allow_for_lateness(const PortTable& ports) {
-  return std::ranges::all_of(ports, [](const LinkTerms& terms) {
-    return !terms.session || (terms.session->capabilities & kAllowsForLateness) != 0;
-  });
-}
-
 bool roams_on_some_link(const PortTable& ports) {
   return std::ranges::any_of(
       ports, [](const LinkTerms& terms) { return terms.session && terms.session->is_roaming_end; });
+}
+
+StrandUse strand_use(const DataPlaneSettings& settings) {
+  if (settings.is_beside_igp) return StrandUse::kAlways;
+  return is_loopback(settings.listen.address) ? StrandUse::kNone : StrandUse::kOverLag;
 }
 
 }  // namespace
@@ -52,11 +51,10 @@ Worker::Worker(const DataPlaneSettings& settings, unsigned index, const RewireWo
     : settings_(settings),
       wiring_(wire(index, rewire)),
       access_(settings, index, counters_),
-      forwarder_(
-          {.links = {.worker = index, .workers = settings.workers, .has_strands = settings.is_beside_igp},
-           .observer = wiring_.observer.get(),
-           .legacy_routing = wiring_.legacy_routing},
-          *this),
+      forwarder_({.links = {.worker = index, .workers = settings.workers, .strands = strand_use(settings)},
+                  .observer = wiring_.observer.get(),
+                  .legacy_routing = wiring_.legacy_routing},
+                 *this),
       batch_(settings.udp_gro ? kCoalescedBatch : kPlainBatch, kLongestMessage, Senders::kIgnored),
       mail_(mail),
       tasks_(mail.tasks[index]),
@@ -129,7 +127,7 @@ void Worker::run() {
     catch_up.note_packets(now, pacer.foreseen_lateness() > 0ns, forwarder_.counters().passed_on.value(),
                           packets_handled());
     catch_up.note_round(now, is_behind && pacer.is_short_of_a_core(), pacer.bytes_per_second());
-    pacer.allow_lateness(may_be_late_ && now > forwarder_.last_paced() + kPacingMemory);
+    pacer.allow_lateness(now > forwarder_.last_paced() + kPacingMemory);
     pacer.note_round(now, round_had_data_ ? round_bytes_ : 0);
     has_a_core_ = pacer.has_a_core();
     heap.note_round(forwarder_.counters(), is_short_of_cpu, now);
@@ -297,7 +295,6 @@ void Worker::catch_up_forwarder(Instant now) {
     forwarder_.install(*table);
     access_.install(*table);
     wiring_.underlay->expect_mixed_lanes((*table)->ports && roams_on_some_link(*(*table)->ports));
-    may_be_late_ = (*table)->ports && all_allow_for_lateness(*(*table)->ports);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "core/balance/link_pricer.hpp"
 #include "core/balance/price_scale.hpp"
 #include "lab/scenario/scenario.hpp"
+#include "tools/plan/bundle_shares.hpp"
 #include "tools/plan/steering_routers.hpp"
 
 namespace plantain {
@@ -17,7 +18,7 @@ namespace {
 constexpr double kTickSeconds = LinkPricer::kInterval / 1.0s;
 // The mean of packets' squared sizes over the mean of their sizes, for a usual mixture.
 constexpr double kBytesOfVariance = 900;
-constexpr double kPacedShare = 0.99;
+constexpr double kModelledPace = 0.99;
 constexpr double kTolerableLoss = 0.001;
 constexpr double kLoadStep = 1.02;
 constexpr int kTicksToSettle = 80;
@@ -40,15 +41,14 @@ struct LoadModel::State {
   std::size_t routers() const { return graph->shape->node_count(); }
 
   void carry(NodeIndex from, NodeIndex egress, std::vector<double>& sums) {
-    steering.carry(from, egress, demands[egress][from],
-                   [&](EdgeSpan trail, const Route* stamped, double amount) {
-                     for (const EdgeIndex edge : trail) {
-                       sums[edge] += amount;
-                       in_transit[egress][graph->shape->edges()[edge].to] += amount;
-                     }
-                     for (const EdgeIndex edge : stamped != nullptr ? EdgeSpan(stamped->edges) : EdgeSpan())
-                       sums[edge] += amount;
-                   });
+    steering.carry(
+        from, egress, demands[egress][from], [&](EdgeSpan trail, const Route* stamped, double amount) {
+          const auto add = [&](EdgeIndex edge, double share) { sums[edge] += share * amount; };
+          for (const EdgeIndex edge : trail) in_transit[egress][graph->shape->edges()[edge].to] += amount;
+          bundles.for_each_edge(trail, trail.size(), add);
+          if (stamped != nullptr)
+            bundles.for_each_edge(stamped->edges, unstamped_hops(trail, stamped) - trail.size(), add);
+        });
   }
 
   // By edge, as a share of all traffic.
@@ -84,7 +84,7 @@ struct LoadModel::State {
         LinkReading& reading = readings[edge];
         reading.rate = room_on(edge) * settings.bytes_per_second;
         reading.offered_bytes += bytes + chance(random) * std::sqrt(bytes * kBytesOfVariance);
-        reading.refused_bytes += std::max(bytes - kPacedShare * reading.rate * kTickSeconds, 0.0);
+        reading.refused_bytes += std::max(bytes - kModelledPace * reading.rate * kTickSeconds, 0.0);
         const std::uint16_t before = pricers[edge].price_for({}).steps;
         if (last_risen.size() > (std::ranges::binary_search(last_risen, edge) ? 1U : 0U))
           pricers[edge].note_rise_elsewhere();
@@ -104,6 +104,7 @@ struct LoadModel::State {
   std::vector<std::vector<double>> demands;     // By egress, then by source.
   std::vector<std::vector<double>> in_transit;  // Likewise: what came unstamped in the last tick.
   SteeringRouters steering{graph, {}, settings.paths, settings.threads, settings.has_any_ends};
+  BundleShares bundles{*graph, capacities};
   std::vector<EdgeIndex> risen;  // The edges whose price rose in the last tick, in order.
   Instant now{};
 
@@ -145,6 +146,7 @@ void LoadModel::set_load(double load) { state_->load = load; }
 void LoadModel::change(GraphPtr graph) {
   state_->graph = std::move(graph);
   state_->steering.change(state_->graph);
+  state_->bundles = BundleShares(*state_->graph, state_->capacities);
 }
 
 LoadTick LoadModel::tick() {
@@ -165,7 +167,7 @@ LoadTick LoadModel::tick() {
   result.moved_share = std::accumulate(moved.begin(), moved.end(), 0.0);
   result.mean_cost = state.total_cost() / state.default_cost;
   for (EdgeIndex edge = 0; edge < state.loads.size(); ++edge) {
-    result.lost_share += std::max(state.loads[edge] - kPacedShare * state.room_on(edge), 0.0);
+    result.lost_share += std::max(state.loads[edge] - kModelledPace * state.room_on(edge), 0.0);
     result.fullest_link = std::max(result.fullest_link, state.loads[edge] / state.room_on(edge));
     result.priced_links += state.pricers[edge].has_price() ? 1 : 0;
   }

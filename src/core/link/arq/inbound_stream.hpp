@@ -40,8 +40,7 @@ struct Crossing {
 class InboundStream {
  public:
   // `socket_dropped` is the worker's, and outlives this: when it last read past a drop.
-  InboundStream(bool are_repairs_told, const Instant& socket_dropped)
-      : are_repairs_told_(are_repairs_told), socket_dropped_(socket_dropped) {}
+  explicit InboundStream(const Instant& socket_dropped) : socket_dropped_(socket_dropped) {}
 
   // How many datagrams this one would show to be missing.
   std::uint64_t gap_before(std::uint64_t counter) const {
@@ -52,12 +51,15 @@ class InboundStream {
                                  Instant now) {
     const bool is_next = counter == arrivals_.highest() + 1;
     // The sender needs news of a gap at once, and so does one that repeats what has come.
-    const bool is_urgent = !is_next || ++unacknowledged_ >= kMostUnacknowledged;
+    const bool is_urgent =
+        (!is_next && now >= interleaved_until_) || ++unacknowledged_ >= kMostUnacknowledged;
     report_due_ = std::min(report_due_, is_urgent ? now : now + kAcknowledgementDelay);
     if (gap_before(counter) > 0) note_overtaken(counter - 1);
     if (counter > arrivals_.highest()) last_advance_ = now;
+    const bool is_overtaken = counter < arrivals_.highest();
     const std::optional<Duration> delay = arrivals_.accept(counter, arrived);
     is_latest_a_repair_ = transmission == Transmission::kRepair;
+    if (is_overtaken && delay && !is_latest_a_repair_) note_interleaved(now);
     if (!delay || is_latest_a_repair_) note_copy(counter, transmission, delay.has_value());
     return delay;
   }
@@ -95,7 +97,6 @@ class InboundStream {
   void trim() {
     arrivals_.trim();
     needless_.forget_old();
-    suspected_.forget_old();
   }
 
   bool is_latest_a_repair() const { return is_latest_a_repair_; }
@@ -109,8 +110,8 @@ class InboundStream {
     note_acknowledged();
     return {.acknowledgement = arrivals_.describe(room, now),
             .answer = std::exchange(is_polled_, false) ? std::optional(answer_) : std::nullopt,
-            .duplicates = needless_.count() + suspected_.count(),
-            .dropped_here = are_repairs_told_ ? dropped_here_ : 0};
+            .duplicates = needless_.count(),
+            .dropped_here = dropped_here_};
   }
   // For returning data. It cannot tell of gaps, so a report is still due while there are any.
   void acknowledge_in(DataPrefix& prefix, Instant now) {
@@ -125,13 +126,13 @@ class InboundStream {
   static constexpr unsigned kMostUnacknowledged = 192;
 
   void note_overtaken(std::uint64_t last);
+  void note_interleaved(Instant now);
   void note_copy(std::uint64_t counter, Transmission transmission, bool is_accepted);
   void note_acknowledged() {
     report_due_ = kNever;
     unacknowledged_ = 0;
   }
 
-  bool are_repairs_told_;
   bool is_latest_a_repair_ = false;
   const Instant& socket_dropped_;
   Arrivals arrivals_;
@@ -139,10 +140,13 @@ class InboundStream {
   Instant report_due_ = kNever;
   unsigned unacknowledged_ = 0;
   NeedlessRepairs needless_;
-  SuspectedRepairs suspected_;
   std::uint64_t overtaken_ = 0;  // The highest counter that was ever missed.
   Instant last_advance_{};       // When the stream was last known to have come so far.
   Instant last_poll_{};
+  // Gaps are no news while a LAG's members keep overtaking each other (rule L14).
+  Instant interleaved_until_{};
+  Instant counted_from_{};
+  unsigned interleaved_ = 0;
   std::uint32_t dropped_here_ = 0;
   PollAnswer answer_;
   bool is_polled_ = false;

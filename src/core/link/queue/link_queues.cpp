@@ -20,13 +20,16 @@ LinkQueues::LinkQueues(LinkContext& context, const LinkSession& session)
     : context_(context),
       rates_(session),
       backlog_(session),
+      port_(session.port),
+      // A NAT admits only the one port (rule S12).
+      strands_(session.roaming_data_address ? StrandUse::kNone : context.settings.strands),
       datagram_size_(session.datagram_capacity),
       shared_(session.shared) {}
 
 ClassQueue& LinkQueues::make(TrafficClass traffic_class) {
   const std::size_t block_bytes = std::max(context_.settings.burst_bytes, datagram_size_);
   std::unique_ptr<ClassQueue>& queue = queues_[raw(traffic_class)];
-  queue.reset(new ClassQueue{{datagram_size_, block_bytes, context_.returned},
+  queue.reset(new ClassQueue{{datagram_size_, block_bytes, context_.returned, port_, strands_},
                              traffic_class,
                              Pacer(shared_->class_free_at[raw(traffic_class)])});
   return *queue;
@@ -40,7 +43,9 @@ void LinkQueues::limit_datagram_size(std::size_t size) {
 void LinkQueues::review(double rate, std::uint64_t repairs_so_far) {
   size_datagrams(rate);
   for_each([](ClassQueue& queue) {
-    if (!queue.is_guarded) queue.light_flows.forget();
+    if (queue.is_guarded) return;
+    queue.light_flows.forget();
+    queue.light_share = {};
   });
   line_.review(std::exchange(repairs_, repairs_so_far) != repairs_so_far);
 }
@@ -168,10 +173,11 @@ void LinkQueues::guard(bool is_silent, bool is_swamped) {
     queue.pie.update(bytes, rate, context_.now);
     // The link's room is none for a class with a pace of its own.
     const Duration wait = queue.stream.queue_delay(context_.now);
+    const Duration to_drain = time_to_send(static_cast<double>(bytes), std::min(rate, link_rate));
+    queue.is_closed = wait >= longest_wait || to_drain >= kLongestWaitWithoutRoom ||
+                      queue.stream.datagrams_kept() >= kMostDatagramsKept;
     queue.is_overfull =
-        wait >= longest_wait || (queue.own_pace != kUnpaced && wait >= kLongestQueue) ||
-        time_to_send(static_cast<double>(bytes), std::min(rate, link_rate)) >= kLongestQueue ||
-        queue.stream.datagrams_kept() >= kMostDatagramsKept;
+        queue.is_closed || to_drain >= kLongestQueue || (queue.own_pace != kUnpaced && wait >= kLongestQueue);
     queue.is_guarded = queue.is_overfull || queue.pie.is_active();
   });
 }
