@@ -43,19 +43,16 @@ TEST(CustomerSide, AReloadThatCouldNotStartTheFollowerChangesNothing) {
     DeafShell shell;
     ControlPlane plane(config.router, config.paths, {}, shell, Instant::clock::now());
     const auto inbox = std::make_shared<Inbox>();
-    bool has_exits = false;
     CustomerSide customers(config);
     const auto nothing = [] {};
-    customers.watch(inbox, plane, nothing, nothing, [&] { has_exits = true; });
+    customers.watch(inbox, plane, nothing, nothing, nothing);
 
-    config.kernel.follow_table = 102;
+    config.capture.circuits = {"cust1"};
+    ASSERT_EQ(std::system("ip route add unreachable default"), 0);
     without_new_threads([&] { EXPECT_THROW(customers.reconfigure(config), std::system_error); });
-    EXPECT_EQ(customers.kernel_status().tables.follow_table, std::nullopt);
+    EXPECT_NE(std::system("ip rule | grep -q cust1"), 0);
     customers.reconfigure(config);
-    EXPECT_TRUE(eventually([&] {
-      inbox->run_waiting();
-      return has_exits;
-    }));
+    EXPECT_TRUE(eventually([] { return std::system("ip route show table all | grep -q 1120100001") == 0; }));
     inbox->close();
   }).join();
 }

@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "core/forward/steady_routes.hpp"
 #include "core/routing/graph.hpp"
 
 namespace plantain {
@@ -52,27 +53,15 @@ TEST_F(HostRoutes, TheMetricIsTheCostToTheBestOwner) {
   for (const int owner : {2, 3}) add("10.0.0.9/32", owner);
   EXPECT_EQ(route("10.0.0.9/32"), std::nullopt);
   reach(2, kSuspectPenalty + 5);
-  EXPECT_EQ(route("10.0.0.9/32"), (Route{8'000'005, IpAddress::parse("10.0.0.9")}));
+  EXPECT_EQ(route("10.0.0.9/32"), (Route{5, RouterId{2}, true}));
   reach(3, kDrainedPenalty + 30);
   EXPECT_EQ(route("10.0.0.9/32").value().metric, 4'000'030U);
   reach(2, 50);
   EXPECT_EQ(route("10.0.0.9/32").value().metric, 50U);
+  reach(2, 20'000'000);
+  EXPECT_LT(route("10.0.0.9/32").value().metric, 1U << 24);
   add("10.0.0.9/32", 1);
   EXPECT_EQ(route("10.0.0.9/32"), std::nullopt);
-}
-
-TEST_F(HostRoutes, ANetworksGatewayStandsForItsOwnerWhateverComesToLieInside) {
-  reach(2, 1);
-  reach(3, 1);
-  add("0.0.0.0/0", 2);
-  EXPECT_EQ(route("0.0.0.0/0"), Route{1});
-  for (const auto& [outer, inner] : {std::pair("10.0.0.0/30", "10.0.0.0/31"), {"fd00::/16", "fd00::/17"}}) {
-    add(outer, 2);
-    const IpAddress gateway = route(outer).value().gateway.value();
-    add(inner, 3);
-    EXPECT_EQ(route(outer), (Route{1, gateway}));
-    EXPECT_EQ(prefixes.way_to_next_hop(gateway, routes).owner, RouterId{2});
-  }
 }
 
 TEST_F(HostRoutes, ALoopbackDoesNotWaitBehindLearntRoutes) {
@@ -85,49 +74,104 @@ TEST_F(HostRoutes, ALoopbackDoesNotWaitBehindLearntRoutes) {
   EXPECT_THAT(kept.take_changed(1), testing::ElementsAre(net("10.9.9.9/32")));
 }
 
-TEST_F(HostRoutes, ManyPrefixesOfOneOwnerShareAGatewayAndItsLoopbackKeepsItsOwn) {
-  reach(2, 1);
-  add("10.9.9.9/32", 2);
-  for (int i = 0; i < 200; ++i) {
-    add("10.0." + std::to_string(i) + ".0/24", 2);
-    add("10.1.0." + std::to_string(i) + "/32", 2, PrefixGroup::kLearnt);
-    ASSERT_EQ(route("10.9.9.9/32"), (Route{1, IpAddress::parse("10.9.9.9")}));
-  }
-  std::set<std::optional<IpAddress>> gateways;
-  for (const auto& [prefix, each] : installed) gateways.insert(each.gateway);
-  EXPECT_THAT(gateways, testing::ElementsAre(IpAddress::parse("10.9.9.9"), IpAddress::parse("240.112.0.2")));
-}
-
 TEST_F(HostRoutes, AnExpectedOwnersPrefixIsAwaitedUnlessAnotherHasIt) {
   add("10.0.0.0/8", 2);
   EXPECT_EQ(route("10.0.0.0/8"), std::nullopt);
   PrefixOwners owners;
   owners.set_standing(RouterId{2}, {.is_expected = true});
   prefixes = prefixes.with_owners(owners);
-  EXPECT_EQ(route("10.0.0.0/8"), Route{.is_awaited = true});
+  EXPECT_EQ(route("10.0.0.0/8"), (Route{4'000'000, RouterId::kNone, true}));
   add("10.0.0.0/8", 3);
   reach(3, 7);
-  EXPECT_EQ(route("10.0.0.0/8"), (Route{7, IpAddress::parse("240.112.0.3")}));
+  EXPECT_EQ(route("10.0.0.0/8"), (Route{7, RouterId{3}}));
 }
 
-TEST_F(HostRoutes, TheHostMayLackRoutesOnlyWhileNewOnesWait) {
-  const auto lacks_some_after_one = [&] {
-    follow(kept);
-    apply(kept, 1, installed);
-    const bool lacks = kept.may_lack_routes();
-    apply(kept, SIZE_MAX, installed);
-    EXPECT_FALSE(kept.may_lack_routes());
-    return lacks;
-  };
-  reach(2, 1);
-  for (const char* prefix : {"10.1.0.0/16", "10.2.0.0/16"}) add(prefix, 2);
-  EXPECT_TRUE(lacks_some_after_one());
-  reach(2, 5);
-  EXPECT_FALSE(lacks_some_after_one());
+struct SteadyHostRoutes : HostRoutes {
+  SteadyHostRoutes() {
+    add("10.0.0.2/32", 2);
+    reach(2, 10);
+  }
+
+  // What the host has after that long, if nothing else changes. 0 for no route.
+  std::uint32_t metric_after(Duration time, std::string_view prefix = "10.0.0.2/32") {
+    follow(steady.wanted());
+    steady.take_changed(SIZE_MAX, now);
+    steady.take_changed(SIZE_MAX, now += time);
+    const Route* const found = steady.find(net(prefix));
+    return found != nullptr ? found->metric : 0;
+  }
+  void set_standing(const PrefixOwners::Standing& standing) {
+    PrefixOwners owners;
+    owners.set_standing(RouterId{2}, standing);
+    prefixes = prefixes.with_owners(owners);
+  }
+
+  SteadyRoutes steady;
+  Instant now{1h};
+};
+
+TEST_F(SteadyHostRoutes, AnOwnersRestartChangesNothing) {
+  EXPECT_EQ(metric_after(0s), 10);
+  set_standing({.groups = {.last_resort = true}});
+  EXPECT_EQ(metric_after(1s), 10);
   routes[2] = {};
-  EXPECT_FALSE(lacks_some_after_one());
-  reach(2, 5);
-  EXPECT_TRUE(lacks_some_after_one());
+  set_standing({.is_expected = true});
+  EXPECT_EQ(metric_after(20s), 10);
+  reach(2, 30);
+  set_standing({.groups = {.starting = true}});
+  EXPECT_EQ(metric_after(20s), 10);
+  reach(2, 10);
+  set_standing({});
+  EXPECT_EQ(metric_after(0s), 10);
+  EXPECT_EQ(steady.next_change(), kNever);
+}
+
+TEST_F(SteadyHostRoutes, AChangeIsWrittenOnlyOnceItHasLasted) {
+  EXPECT_EQ(metric_after(0s), 10);
+  for (int flap = 0; flap < 3; ++flap) {
+    routes[2] = {};
+    EXPECT_EQ(metric_after(1400ms), 10);
+    reach(2, 20);
+    EXPECT_EQ(metric_after(2400ms), 10);
+  }
+  EXPECT_EQ(metric_after(100ms), 20);
+  routes[2] = {};
+  EXPECT_EQ(metric_after(1500ms), 0);
+  reach(2, 30);
+  EXPECT_EQ(metric_after(0s), 30);
+}
+
+TEST_F(SteadyHostRoutes, AnOwnerThatIsGivenUpLosesItsRouteAtOnceIfItWasAwaitedLongEnough) {
+  EXPECT_EQ(metric_after(0s), 10);
+  routes[2] = {};
+  set_standing({.is_expected = true});
+  EXPECT_EQ(metric_after(5s), 10);
+  set_standing({});
+  EXPECT_EQ(metric_after(0s), 0);
+}
+
+TEST_F(SteadyHostRoutes, ANetworkFollowsItsOwnersAtOnce) {
+  reach(3, 7);
+  add("10.1.0.0/16", 2);
+  EXPECT_EQ(metric_after(0s, "10.1.0.0/16"), 10);
+  add("10.1.0.0/16", 3);
+  EXPECT_EQ(metric_after(0s, "10.1.0.0/16"), 7);
+  for (const int owner : {2, 3})
+    prefixes = prefixes.changed({}, std::array{OwnedPrefix{net("10.1.0.0/16"), RouterId(owner)}});
+  EXPECT_EQ(metric_after(0s, "10.1.0.0/16"), 0);
+}
+
+TEST_F(SteadyHostRoutes, AnEarlierLifesRoutesStayUntilTheRouterKnowsBetter) {
+  steady.adopt(net("10.0.0.2/32"), {8, RouterId{2}}, now);
+  steady.adopt(net("10.9.0.0/16"), {9, RouterId{2}}, now);
+  PrefixOwners owners;
+  owners.start.is_waiting = true;
+  prefixes = prefixes.with_owners(owners);
+  EXPECT_EQ(metric_after(10s), 8);
+  EXPECT_EQ(metric_after(0s, "10.9.0.0/16"), 9);
+  prefixes = prefixes.with_owners({});
+  EXPECT_EQ(metric_after(0s), 10);
+  EXPECT_EQ(metric_after(0s, "10.9.0.0/16"), 0);
 }
 
 TEST_F(HostRoutes, ChangesTakenInPiecesAmountToAFreshStart) {

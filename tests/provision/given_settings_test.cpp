@@ -21,7 +21,8 @@ port = { mtu_bytes = 9000, description = "any" }
 name = "a"
 workers = 4
 mtu_bytes = 3000
-install_table = 101
+install_table = 254
+source_check = "off"
 timers.ordering_ms = 500
 paths.max_stretch = 1.5
 port.mtu_bytes = 4000

@@ -27,7 +27,7 @@ void over_a_thousand_routes(const std::function<void(TableExits&)>& check) {
         " | ip -batch -";
     if (!enter_network_with_mtu(1500) || std::system(fill) != 0)
       GTEST_SKIP() << "needs a network namespace and iproute2";
-    TableExits beneath(100, [](std::optional<TableCopy::Via> /*lost*/) {});
+    TableExits beneath(100);
     ASSERT_TRUE(eventually([&] {
       beneath.update(0);
       return beneath.exits().size() == 1000;

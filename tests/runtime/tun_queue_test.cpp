@@ -110,6 +110,31 @@ TEST_P(Tun, ConsecutiveSegmentsAreJoinedAndCutBackIntoTheSameOnes) {
   EXPECT_TRUE(read(frames) == segments);
 }
 
+TEST_P(Tun, ATapsFramesNameTheEgressOfTheirPackets) {
+  queue->replace({.reading = FileDescriptor(::dup(queue->descriptor())), .kind = DeviceKind::kTap});
+  const std::vector<std::vector<Bytes>> bursts{
+      {datagram(1, 0)}, {datagram(2, 0)}, {datagram(3, 0)}, {segment(0), segment(1)}, {datagram(4, 0)}};
+  const std::array<int, 5> routers{7, 7, 300, 9, 0};
+  std::vector<std::pair<int, Bytes>> sent;
+  for (std::size_t i = 0; i < bursts.size(); ++i) {
+    Bytes frame = deliver(bursts[i]).at(0);
+    const auto header = load<EthernetHeader>(&frame[sizeof(OffloadHeader)]);
+    EXPECT_EQ(header.destination, ethernet_address_naming(RouterId::kNone));
+    EXPECT_EQ(load_be16(header.type.data()), GetParam() == IpFamily::kV4 ? 0x0800 : 0x86dd);
+    store(&frame[sizeof(OffloadHeader)], ethernet_address_naming(RouterId(routers[i])));
+    checked(::write(kernel.get(), frame.data(), frame.size()), "write");
+    for (const Bytes& packet : bursts[i]) sent.emplace_back(routers[i], packet);
+  }
+  std::vector<std::pair<int, Bytes>> found;
+  const auto note = [&](MutableByteView packets) {
+    for_each_ip_packet(packets, [&](ByteView packet) {
+      found.emplace_back(raw(queue->named()), Bytes(packet.begin(), packet.end()));
+    });
+  };
+  while (queue->read(note).has_more) continue;
+  EXPECT_EQ(found, sent);
+}
+
 TEST_P(Tun, AFrameThatEndsShortIsCutSo) {
   Bytes frame = deliver({segment(0), segment(1), segment(2, kMss, 0x18)}).at(0);
   const Bytes last = segment(2, 333, 0x18);

@@ -57,6 +57,14 @@ void TomlEditor::set(const TomlValue& table, std::string_view key, std::string_v
   }
 }
 
+void TomlEditor::remove(const TomlValue& table, std::string_view key) {
+  const TomlValue value = table.member(key).value();
+  const std::size_t before = text_.find_last_of("\n{,", begin_of(value));
+  const std::size_t end = end_of(value);
+  if (before == std::string::npos || text_[before] == '\n') return remove_lines(before + 1, next_line(end));
+  edits_.push_back(text_[before] == ',' ? Edit{before, end} : Edit{before + 1, text_.find(',', end) + 1});
+}
+
 void TomlEditor::add_table(std::string_view name, const Settings& settings) {
   new_sections_ += fmt::format("\n[{}]\n{}\n", name, joined(settings, "\n"));
 }

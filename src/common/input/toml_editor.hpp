@@ -19,6 +19,8 @@ class TomlEditor {
   const TomlValue& document() const { return document_; }
 
   void set(const TomlValue& table, std::string_view key, std::string_view value);
+  // The table must have other keys too.
+  void remove(const TomlValue& table, std::string_view key);
   // Adds a [name] section.
   void add_table(std::string_view name, const Settings& settings);
   // An item with a comment is commented out, not deleted.

@@ -2,7 +2,6 @@
 
 #include <netinet/in.h>
 
-#include "core/forward/exit_table.hpp"
 #include "core/forward/fragments.hpp"
 #include "core/forward/no_egress.hpp"
 
@@ -37,6 +36,12 @@ bool is_for_the_link_alone(ByteView packet) {
 
 }  // namespace
 
+RouterId CustomerEdge::named_egress(ByteView packet) const {
+  const RouteTable& routes = table_.routes_to_owners();
+  if (table_.prefixes->is_sound(named_, routes)) return named_;
+  return table_.prefixes->egress_for(destination_of(packet), routes, named_);
+}
+
 bool CustomerEdge::passes_source_check(ByteView packet) const {
   return admits_source(table_, source_of(packet)) || is_admitted_as_error(packet);
 }
@@ -54,7 +59,7 @@ PacketDrop CustomerEdge::judge(ByteView packet, RouterId egress) const {
   if (!is_routable(source_of(packet)) || !is_routable(destination_of(packet))) return PacketDrop::kUnroutable;
   if (!passes_source_check(packet)) return PacketDrop::kForeignSource;
   if (has_come_back(packet)) return PacketDrop::kHandedBack;
-  if (egress == RouterId::kNone) return why_no_egress(table_, destination_of(packet));
+  if (egress == RouterId::kNone) return why_no_egress(table_, destination_of(packet), named_);
   if (may_be_from_last_life(egress)) return PacketDrop::kRestarting;
   if (packet[ttl_offset(packet)] <= 1) return PacketDrop::kTtlExpired;
   return !fits(packet, egress) && !may_fragment(packet) ? PacketDrop::kTooBig : PacketDrop::kNone;
@@ -64,6 +69,11 @@ void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, cons
   const std::size_t mtu = table_.largest_packet_to(egress);
   if (const PacketDrop reason = judge(packet, egress); reason != PacketDrop::kNone) {
     if (reason == PacketDrop::kUnroutable && is_for_the_link_alone(packet)) return;
+    // No rule can tell the host's errors about captured traffic from its others, so it gets those back.
+    if ((reason == PacketDrop::kForeignSource || reason == PacketDrop::kNoPrefix) && table_.edge &&
+        table_.edge->is_from_host(packet) && quoted_destination(packet) && !has_come_back(packet) &&
+        table_.edge->deliveries().add(packet, true))
+      return shell_.answer(packet);
     refuse(packet, reason);
     if (const auto error = error_for(reason)) tell_sender(packet, *error, mtu, originate);
     return;
@@ -81,17 +91,11 @@ void CustomerEdge::refuse(ByteView packet, PacketDrop reason) {
   counters_.count_drop(reason, packet);
 }
 
-// The error goes back the way that the packet came, unless that is not where its sender is, or not BGP's way
-// there.
+// The error goes back the way that the packet came, unless that is not where its sender is.
 void CustomerEdge::tell_sender(ByteView packet, IcmpError error, std::size_t mtu, const Send& originate) {
-  const IpAddress sender = source_of(packet);
-  const bool was_handed_back = error == IcmpError::kNoHost;
-  const ExitTable* exits = table_.prefixes->exits();
-  RouterId egress = table_.self;
-  if (was_handed_back || (exits != nullptr && !table_.prefixes->owns(sender) &&
-                          !exits->find_in_main(sender).is(Exit::Kind::kOwn)))
-    egress = table_.prefixes->egress_for(sender, *table_.routes);
-  if (egress == RouterId::kNone && !was_handed_back) egress = table_.self;
+  const RouterId egress = error == IcmpError::kNoHost
+                              ? table_.prefixes->egress_for(source_of(packet), *table_.routes)
+                              : table_.self;
   if (egress != RouterId::kNone) send_error(packet, error, egress, mtu, originate);
 }
 
@@ -103,7 +107,8 @@ void CustomerEdge::send_error(ByteView packet, IcmpError error, RouterId egress,
   IcmpBuffer buffer;
   const ByteView message = write_icmp_error(error, packet, table_.edge->icmp_source_for(packet), mtu, buffer);
   if (egress != table_.self) return originate(message, egress);
-  if (!remember(message)) return;
+  // A border's host may know a way to the sender only across the backbone.
+  if (!is_border() && !remember(message)) return;
   error == IcmpError::kNoHost ? shell_.deliver(message) : shell_.answer(message);
 }
 

@@ -26,8 +26,10 @@ class CustomerEdge {
 
   // Takes IP packets that lie back to back, and calls originate(packet, egress, stamp) for each that is to
   // enter. `stamp` is null, or a place that keeps what is put there while packets of that flow follow.
+  // `named` is the egress that the host has chosen for them, or kNone.
   template <typename Originate>
-  void admit(MutableByteView packets, Originate originate) {
+  void admit(MutableByteView packets, RouterId named, Originate originate) {
+    if (std::exchange(named_, named) != named) lone_.flow.forget();
     const bool is_lone = !packets.empty() && ip_packet_size(packets) == packets.size();
     is_lone ? admit_lone(packets, originate) : admit_several(packets, originate);
   }
@@ -50,9 +52,7 @@ class CustomerEdge {
 
   // Why it may not leave here, or kNone once it has been remembered.
   PacketDrop register_delivery(const Leaving& leaving, Duration delay) {
-    if (!leaving.owned.destination &&
-        !table_.prefixes->may_be_exit_for(destination_of(leaving.packet.bytes), *table_.routes))
-      return PacketDrop::kForeignDestination;
+    if (!leaving.owned.destination && !is_border()) return PacketDrop::kForeignDestination;
     if (has_gone_round(leaving.packet, delay)) return PacketDrop::kHandedBack;
     const bool has_room =
         !table_.edge || table_.edge->deliveries().add(leaving.packet, may_enter_here(leaving));
@@ -72,6 +72,8 @@ class CustomerEdge {
   void tell_too_big(ByteView packet, RouterId ingress, std::size_t mtu, const Send& originate) {
     send_error(packet, IcmpError::kTooBig, ingress, mtu, originate);
   }
+
+  bool is_border() const { return table_.edge && table_.edge->is_border(); }
 
   // Returns when to call again, if ever.
   Instant age(Instant now);
@@ -118,7 +120,7 @@ class CustomerEdge {
   template <typename Originate>
   void admit_found(MutableByteView packet, PrefixTable::Admission found, bool is_back,
                    std::optional<Stamp>* stamp, Originate originate) {
-    const RouterId egress = found.egress;
+    const RouterId egress = named_ == RouterId::kNone ? found.egress : named_egress(packet);
     const bool is_plain = (found.owns_source || passes_source_check(packet)) && egress != RouterId::kNone &&
                           fits(packet, egress) && !may_be_unroutable(packet) && !is_back &&
                           !may_be_from_last_life(egress);
@@ -157,9 +159,8 @@ class CustomerEdge {
     return ((kDoubts[packet[12 - 4 * v6]] | kDoubts[packet[16 + 8 * v6]]) >> v6 & 1) != 0;
   }
 
-  // A border admits most of the Internet, and to ask which part would cost more than it saves.
   bool may_enter_here(const Leaving& leaving) const {
-    return leaving.owned.source || table_.prefixes->exits() != nullptr ||
+    return leaving.owned.source ||
            (table_.edge->has_extra_sources() &&
             table_.edge->is_extra_source(source_of(leaving.packet.bytes))) ||
            is_admitted_as_error(leaving.packet.bytes);
@@ -184,6 +185,7 @@ class CustomerEdge {
     return fall > 1 || (fall == 1 && !shell_.is_routed_by_host(packet.bytes));
   }
 
+  RouterId named_egress(ByteView packet) const;
   bool passes_source_check(ByteView packet) const;
   bool is_admitted_as_error(ByteView packet) const;
   PacketDrop judge(ByteView packet, RouterId egress) const;
@@ -201,6 +203,7 @@ class CustomerEdge {
     PrefixTable::Admission found;
     std::optional<Stamp> stamp;
   } lone_;
+  RouterId named_{};  // For the packets that are being admitted.
   IcmpAllowance allowance_;
   Instant refill_at_ = kNever;
 };

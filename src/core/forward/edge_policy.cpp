@@ -2,16 +2,17 @@
 
 #include <algorithm>
 
-#include "core/forward/exit_table.hpp"
 #include "core/forward/prefix_table.hpp"
 
 namespace plantain {
 
-EdgePolicy::EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries,
-                       PrefixCover own_sources)
+EdgePolicy::EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries)
+    : EdgePolicy(std::move(settings), std::move(deliveries), Host{}) {}
+
+EdgePolicy::EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries, Host host)
     : source_check_(settings.source_check),
       extra_sources_(std::move(settings.extra_sources)),
-      own_sources_(std::move(own_sources)),
+      host_(std::move(host)),
       icmp_sources_(std::move(settings.icmp_sources)),
       deliveries_(std::move(deliveries)) {}
 
@@ -27,9 +28,7 @@ IpAddress EdgePolicy::icmp_source_for(ByteView packet) const {
 }
 
 bool admits_source(const ForwardingTable& table, const IpAddress& source) {
-  const ExitTable* exits = table.prefixes->exits();
-  return (table.edge && table.edge->is_extra_source(source)) || table.prefixes->owns(source) ||
-         (exits != nullptr && exits->has_own_exit(source));
+  return (table.edge && table.edge->is_extra_source(source)) || table.prefixes->owns(source);
 }
 
 }  // namespace plantain

@@ -25,11 +25,20 @@ class EdgePolicy {
     bool operator==(const Settings&) const = default;
   };
 
-  // No packet from another router may have one of `own_sources`, which are the host's.
-  EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries, PrefixCover own_sources = {});
+  // What is known of the host behind the device.
+  struct Host {
+    bool is_border = false;  // It names packets' egresses, and is handed whatever names it (rule T12).
+    PrefixCover addresses;   // Known only while it takes its own packets back.
+    bool needs_guard = false;  // It does so only for the router's sake, and no other's packet may pass for one.
+  };
 
+  EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries);
+  EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries, Host host);
+
+  bool is_border() const { return host_.is_border; }
+  bool is_from_host(ByteView packet) const { return host_.addresses.contains(source_of(packet)); }
   bool poses_as_host(ByteView packet) const {
-    return !own_sources_.empty() && own_sources_.contains(source_of(packet));
+    return host_.needs_guard && is_ipv4(packet) && is_from_host(packet);
   }
   bool has_extra_sources() const { return source_check_ == SourceCheck::kOff || !extra_sources_.empty(); }
   bool is_extra_source(const IpAddress& source) const {
@@ -47,13 +56,13 @@ class EdgePolicy {
  private:
   SourceCheck source_check_;
   PrefixCover extra_sources_;
-  PrefixCover own_sources_;
+  Host host_;
   std::vector<IpAddress> icmp_sources_;
   mutable std::array<std::atomic<bool>, 2> is_icmp_source_refused_{};
   std::shared_ptr<RecentDeliveries> deliveries_;
 };
 
-// Feasible paths (RFC 3704): any prefix or exit of the router's own will do, whoever has a longer one.
+// Feasible paths (RFC 3704): any prefix of the router's own will do, whoever has a longer one.
 bool admits_source(const ForwardingTable& table, const IpAddress& source);
 
 }  // namespace plantain

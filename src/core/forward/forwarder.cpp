@@ -107,9 +107,9 @@ class Forwarder::Engine {
     deliver_departures();
   }
 
-  [[gnu::flatten]] void inject(MutableByteView packets, Duration waited) {
+  [[gnu::flatten]] void inject(MutableByteView packets, Duration waited, RouterId named) {
     input_wait_ = if_notable(waited);
-    edge_.admit(packets, [this](ByteView packet, RouterId egress, std::optional<Stamp>* kept) {
+    edge_.admit(packets, named, [this](ByteView packet, RouterId egress, std::optional<Stamp>* kept) {
       originate_packet(packet, egress, kept);
     });
     input_wait_ = 0ns;
@@ -318,12 +318,18 @@ class Forwarder::Engine {
     const RouterId egress = record.header.egress;
     const RouteTable& routes = *table_.routes;
     return raw(egress) < routes.size() && routes[raw(egress)].distance >= kSuspectPenalty &&
-           table_.prefixes->egress_for_packet(record.payload, routes) != egress;
+           present_egress(record, routes) != egress;
+  }
+
+  // At a border, the one that it has may be the host's choice.
+  RouterId present_egress(const Record& record, const RouteTable& routes) const {
+    return table_.prefixes->egress_for(destination_of(record.payload), routes,
+                                       edge_.is_border() ? record.header.egress : RouterId::kNone);
   }
 
   // False if there is none, and it keeps the one that it had.
   bool choose_egress_anew(Record& record, const RouteTable& routes) {
-    const RouterId egress = table_.prefixes->egress_for_packet(record.payload, routes);
+    const RouterId egress = present_egress(record, routes);
     if (egress == RouterId::kNone || egress == record.header.egress) return egress != RouterId::kNone;
     record.header.egress = egress;
     set_stamp(record, {});
@@ -638,7 +644,9 @@ void Forwarder::receive_burst(ByteView datagrams, std::size_t segment_size, std:
 void Forwarder::receive_report(ByteView report, bool is_detoured) {
   engine_->links().receive_report(report, is_detoured);
 }
-void Forwarder::inject(MutableByteView ip_packets, Duration waited) { engine_->inject(ip_packets, waited); }
+void Forwarder::inject(MutableByteView ip_packets, Duration waited, RouterId named) {
+  engine_->inject(ip_packets, waited, named);
+}
 void Forwarder::send_probe(const Probe& probe) { engine_->send_probe(probe); }
 Instant Forwarder::advance() { return engine_->advance(); }
 

@@ -91,8 +91,9 @@ class Forwarder {
   }
   // One that another worker has passed on.
   void receive_report(ByteView report, bool is_detoured);
-  // A customer's IP packet, or several back to back. Their TTLs are lowered in place.
-  void inject(MutableByteView ip_packets, Duration waited = {});
+  // A customer's IP packet, or several back to back. Their TTLs are lowered in place. A border's host
+  // may have named their egress.
+  void inject(MutableByteView ip_packets, Duration waited = {}, RouterId named = RouterId::kNone);
   void send_probe(const Probe& probe);
   // Polls the neighbour at once, to find out whether it still answers.
   void check_link(PortNumber port);

@@ -1,26 +1,13 @@
 #include "core/forward/no_egress.hpp"
 
-#include "core/forward/exit_table.hpp"
 #include "core/forward/prefix_table.hpp"
 
 namespace plantain {
-namespace {
 
-// Who would take the packet if every router could be reached.
-RouterId intended_egress(const PrefixTable& prefixes, const IpAddress& destination) {
-  const RouterId owner = prefixes.owner_of(destination);
-  if (owner != RouterId::kNone || prefixes.exits() == nullptr) return owner;
-  const Exits* exits = prefixes.exits()->find(destination).exits;
-  const bool is_across_backbone = exits != nullptr && exits->front().kind < Exit::Kind::kOwn;
-  return is_across_backbone ? prefixes.owner_of(exits->front().next_hop) : RouterId::kNone;
-}
-
-}  // namespace
-
-PacketDrop why_no_egress(const ForwardingTable& table, const IpAddress& destination) {
+PacketDrop why_no_egress(const ForwardingTable& table, const IpAddress& destination, RouterId named) {
   const PrefixOwners& owners = table.prefixes->owners();
   if (owners.start.is_waiting) return PacketDrop::kRestarting;
-  const RouterId owner = intended_egress(*table.prefixes, destination);
+  const RouterId owner = named != RouterId::kNone ? named : table.prefixes->owner_of(destination);
   if (owner == RouterId::kNone) return PacketDrop::kNoPrefix;
   const PrefixOwners::Standing& standing = owners.standing_of(owner);
   if (owner != table.self && !reaches(*table.routes, owner)) {

@@ -6,6 +6,7 @@
 namespace plantain {
 
 // For an address to which the table gives no egress: kNoPrefix, kUnreachable or kRestarting.
-PacketDrop why_no_egress(const ForwardingTable& table, const IpAddress& destination);
+PacketDrop why_no_egress(const ForwardingTable& table, const IpAddress& destination,
+                         RouterId named = RouterId::kNone);
 
 }  // namespace plantain

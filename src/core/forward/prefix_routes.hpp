@@ -16,16 +16,15 @@ using DetourTest = std::function<bool(const IpPrefix&, RouterId owner)>;
 
 class PrefixRoutes {
  public:
-  // Added to the cost. FRR reads only a metric's lowest 24 bits as such.
+  // Added to the cost.
   static constexpr std::uint32_t kLastResortMetric = 4'000'000;
-  static constexpr std::uint32_t kSuspectMetric = 8'000'000;
+  // FRR reads a metric's highest byte as a distance. This leaves room for what the writers add.
+  static constexpr std::uint32_t kHighestMetric = (1 << 24) - 32;
 
   struct Route {
     std::uint32_t metric = 0;
-    // BIRD and FRR copy it to the routes that they resolve by this one. With none, BIRD leaves theirs out
-    // too.
-    std::optional<IpAddress> gateway;
-    bool is_awaited = false;  // Then BGP must not use it, and its packets must take no shorter route.
+    RouterId owner{};         // kNone: it is awaited, and its packets must take no shorter route.
+    bool is_passing = false;  // The owner is awaited, starting or suspect, which is no reason for a change.
 
     bool operator==(const Route&) const = default;
   };
@@ -40,11 +39,10 @@ class PrefixRoutes {
   // Up to `most` whose routes may have changed. Configured ones come first, so that no loopback's withdrawal
   // waits behind a large table.
   std::vector<IpPrefix> take_changed(std::size_t most);
-  // With `are_lost`, the host no longer has those that were taken.
-  void take_all_again(bool are_lost);
-  // Whether some that have yet to be taken may be new to the host, or a starting router has yet to hear of
-  // some.
-  bool may_lack_routes() const { return has_additions_ || !has_started_; }
+  void take_all_again();
+  // Until then, a starting router has yet to hear of some prefixes.
+  bool has_started() const { return has_started_; }
+  bool can_reach(RouterId router) const { return reaches(table_.routes_to_owners(), router); }
   // None for this router's own, and for those that cannot be reached and are not awaited.
   std::optional<Route> route_for(const IpPrefix& prefix, bool may_detour = false) const;
 
@@ -54,7 +52,6 @@ class PrefixRoutes {
     absl::btree_multiset<IpPrefix> prefixes;
     IpPrefix last_taken;
     std::size_t left = 0;
-    std::size_t ipv4_addresses = 0;  // Prefixes of length 32.
   };
   struct Rank {
     std::map<RouterId, Holding> holdings;
@@ -62,11 +59,9 @@ class PrefixRoutes {
   };
 
   void note(const OwnedPrefix& claim, bool is_added);
-  std::optional<IpAddress> gateway_for(const IpPrefix& prefix, const PrefixTable::Way& way) const;
 
   bool has_igp_;
   bool has_started_ = false;
-  bool has_additions_ = false;
   ForwardingTable table_;
   std::shared_ptr<const DetourTest> is_detour_;
   std::array<Rank, 2> ranks_;  // Configured, and learnt.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "core/forward/exit_choice.hpp"
 #include "core/forward/ip_packet.hpp"
 #include "core/forward/prefix_keys.hpp"
 #include "core/routing/graph.hpp"
@@ -116,12 +115,6 @@ PrefixTable::Difference PrefixTable::since(const PrefixTable& before) const {
   return difference;
 }
 
-PrefixTable PrefixTable::with_exits(std::shared_ptr<const ExitTable> exits) const {
-  PrefixTable next = *this;
-  next.exits_ = std::move(exits);
-  return next;
-}
-
 PrefixTable PrefixTable::with_owners(PrefixOwners owners) const {
   PrefixTable next = *this;
   next.owners_ = std::make_shared<PrefixOwners>(std::move(owners));
@@ -168,34 +161,6 @@ template <typename Key>
   return choice;
 }
 
-// Rule T12.
-template <typename Key, typename Match, typename Hash>
-RouterId PrefixTable::egress_with_exits(const PrefixTrie<Key>& trie, Key source, Key key,
-                                        const typename PrefixTrie<Key>::Claim* claim, Match match,
-                                        const RouteTable& routes, const Hash& hash) const {
-  const IpAddress address = address_of(key);
-  Choice choice = choose(trie, address, claim, routes);
-  const auto exit = choose_exit(*this, routes, address_of(source), address, match, hash);
-  if (!exits_->is_whole()) {
-    const bool is_flooded = choice.length > 0 && (!exit || exit->length <= choice.length);
-    if (is_flooded ? exits_->may_lack(address, choice.length + 1, ExitTable::Lack::kExit)
-                   : exits_->may_lack(address, exit ? exit->length + 1 : 0))
-      return RouterId::kNone;
-  }
-  if (exit) {
-    const bool is_claimed = choice.owner != RouterId::kNone || choice.is_awaited;
-    const bool is_sound = exit->way.owner != RouterId::kNone && exit->way.cost < kLastResortPenalty;
-    if (!is_claimed || exit->length > choice.length || (choice.length == 0 && is_sound))
-      choice = {exit->way.owner, exit->length};
-  }
-  const ExitTable::Match in_main = exits_->find_in_main(address);
-  if (in_main.is(Exit::Kind::kDiscard) &&
-      (in_main.length > choice.length ||
-       (in_main.length == choice.length && in_main.exits->front().rank == 0)))
-    return RouterId::kNone;
-  return owners_->is_settled() ? choice.owner : allow_for_newcomers(choice, address, routes);
-}
-
 // Rules T8 and T9. A newcomer takes nothing from the routers that were in use before it came. Of the others'
 // packets it gets those for which it can have no shorter prefix, and it drops any that are not its own.
 RouterId PrefixTable::allow_for_newcomers(Choice choice, const IpAddress& address,
@@ -235,32 +200,44 @@ RouterId PrefixTable::first_owner(const PrefixTrie<Key>& trie,
   return RouterId::kNone;
 }
 
-RouterId PrefixTable::egress_for(const IpAddress& destination, const RouteTable& routes,
-                                 std::uint64_t flow) const {
-  return egress_from({destination.family}, destination, routes, flow);
-}
-
-RouterId PrefixTable::egress_from(const IpAddress& source, const IpAddress& destination,
-                                  const RouteTable& routes, std::uint64_t flow) const {
+RouterId PrefixTable::egress_for(const IpAddress& destination, const RouteTable& routes) const {
   return in_family_of(destination, [&](const auto& family, auto key) {
+    return egress_by(family.all, key, family.all.find(key), routes);
+  });
+}
+
+bool PrefixTable::is_sound(RouterId named, const RouteTable& routes) const {
+  return reaches(routes, named) && routes[raw(named)].distance < kSuspectPenalty && owners_->is_ordinary(named);
+}
+
+// Rule T12. An owner of the same flooded prefix has said that it can stand in. A shorter prefix's owner may
+// only discard the packet or send it upstream, so that is left until the named router is lost.
+RouterId PrefixTable::egress_for(const IpAddress& destination, const RouteTable& routes,
+                                 RouterId named) const {
+  const RouterId flooded = egress_for(destination, routes);
+  if (named == RouterId::kNone || named == self_) return flooded;
+  const bool is_reachable = reaches(routes, named);
+  const auto claimed = in_family_of(destination, [&](const auto& family, auto key) {
     const auto* claim = family.all.find(key);
-    if (!exits_) return egress_by(family.all, key, claim, routes);
-    return egress_with_exits(family.all, key_of<decltype(key)>(source), key, claim, exits_->find(destination),
-                             routes, [flow] { return flow; });
+    while (claim != nullptr && claim->owner != named) claim = claim->is_first ? nullptr : claim - 1;
+    return claim != nullptr ? std::optional(std::pair(+claim->length, PrefixGroup{claim->group})) : std::nullopt;
   });
-}
-
-RouterId PrefixTable::egress_for_packet(ByteView packet, const RouteTable& routes) const {
-  return egress_from(source_of(packet), destination_of(packet), routes, exits_ ? flow_hash(packet) : 0);
-}
-
-bool PrefixTable::may_be_exit_for(const IpAddress& address, const RouteTable& routes) const {
-  if (!exits_) return false;
-  const Choice choice = in_family_of(address, [&](const auto& family, auto key) {
-    return choose(family.all, address, family.all.find(key), routes);
-  });
-  return choice.owner == RouterId::kNone || choice.length == 0 || exits_->may_lack(address, choice.length) ||
-         std::max(exits_->find(address).length, exits_->find_in_main(address).length) >= choice.length;
+  const PrefixOwners::Standing& standing = owners_->standing_of(named);
+  if (standing.groups.withholding) return flooded;
+  if (!is_reachable) {
+    const PrefixOwners::Start& start = owners_->start;
+    if (start.is_waiting && !start.has_woken) return RouterId::kNone;
+    return claimed || !(standing.is_expected || start.is_waiting) ? flooded : RouterId::kNone;
+  }
+  if (!claimed) return named;
+  // The host's route is then the installed one, which has yet to follow.
+  if (const auto [length, group] = *claimed;
+      length > 0 && owners_->state_of(named, group, destination, true) >= PrefixOwners::State::kImpaired)
+    return flooded;
+  const auto is_suspect = [&](RouterId router) {
+    return router != self_ && (!reaches(routes, router) || routes[raw(router)].distance >= kSuspectPenalty);
+  };
+  return is_suspect(named) && !is_suspect(flooded) ? flooded : named;
 }
 
 // Among the owners of the claim's prefix alone.
@@ -277,7 +254,7 @@ PrefixTable::Way PrefixTable::way_by(const Claim* claim, const RouteTable& route
     if (owner == self_) return {owner};
     const Cost cost = routes[raw(owner)].distance + (state == kActive ? 0 : kLastResortPenalty);
     if (best.owner == RouterId::kNone || cost <= best.cost)
-      best = {owner, cost, state != kActive, false, PrefixGroup{claim->group} != PrefixGroup::kConfigured};
+      best = {owner, cost, state != kActive};
   }
   return best;
 }
@@ -287,22 +264,6 @@ PrefixTable::Way PrefixTable::way_to(const IpPrefix& prefix, const RouteTable& r
     const auto* claim = family.all.find(key, prefix.length + 1);
     return claim != nullptr && claim->length == prefix.length ? way_by(claim, routes) : Way{};
   });
-}
-
-PrefixTable::Way PrefixTable::way_to_next_hop(const IpAddress& address, const RouteTable& routes) const {
-  const std::size_t end = address.bits() / 8;
-  if (const auto named = RouterId(address.bytes[end - 2] << 8 | address.bytes[end - 1]);
-      address == gateway_naming(named, address.family)) {
-    const GroupStates& groups = owners_->standing_of(named).groups;
-    if (!reaches(routes, named) || groups.withholding) return {};
-    const bool is_last_resort = groups.last_resort || groups.starting;
-    return {named, routes[raw(named)].distance + (is_last_resort ? kLastResortPenalty : 0), is_last_resort};
-  }
-  const Way way = in_family_of(address, [&](const auto& family, auto key) {
-    const auto* claim = family.all.find(key);
-    return key != 0 && claim != nullptr && claim->length > 0 ? way_by(claim, routes) : Way{};
-  });
-  return way.owner != self_ ? way : Way{};
 }
 
 RouterId PrefixTable::owner_of(const IpAddress& address) const {
@@ -359,15 +320,9 @@ void PrefixTable::look_up_family(const Family<Key>& family, std::span<const Muta
     if (on_destination[i] != nullptr) __builtin_prefetch(on_destination[i]);
   }
   family.own.find_all({sources.data(), selection.count}, on_source.data());
-  std::optional<std::array<ExitTable::Match, kLookupBatch>> matches;
-  if (exits_) exits_->find_all<Key>({destinations.data(), selection.count}, matches.emplace().data());
   for (std::size_t i = 0; i < selection.count; ++i) {
-    const auto hash = [packet = &packets[selection.indexes[i]]] { return flow_hash(*packet); };
     results[selection.indexes[i]] = {is_in_force(family.own, on_source[i]),
-                                     matches
-                                         ? egress_with_exits(family.all, sources[i], destinations[i],
-                                                             on_destination[i], (*matches)[i], routes, hash)
-                                         : egress_by(family.all, destinations[i], on_destination[i], routes)};
+                                     egress_by(family.all, destinations[i], on_destination[i], routes)};
   }
 }
 

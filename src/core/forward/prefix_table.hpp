@@ -14,8 +14,6 @@
 
 namespace plantain {
 
-class ExitTable;
-
 struct OwnedPrefix {
   IpPrefix prefix;
   RouterId owner{};
@@ -23,14 +21,6 @@ struct OwnedPrefix {
 
   auto operator<=>(const OwnedPrefix&) const = default;
 };
-
-// A gateway that stands for a router, whatever it owns. It is reserved in IPv4, and link-local in IPv6.
-constexpr IpAddress gateway_naming(RouterId router, IpFamily family) {
-  const std::uint8_t high = raw(router) >> 8;
-  const std::uint8_t low = raw(router) & 0xff;
-  if (family == IpFamily::kV4) return {family, {240, 112, high, low}};
-  return {family, {0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0x01, 0x12, high, low}};
-}
 
 class PrefixTable {
  public:
@@ -46,17 +36,17 @@ class PrefixTable {
   // So does this, if the table was made from `before`.
   Difference since(const PrefixTable& before) const;
   PrefixTable with_owners(PrefixOwners owners) const;
-  // Its look-ups then take in the routes of `follow_table` too.
-  PrefixTable with_exits(std::shared_ptr<const ExitTable> exits) const;
-  const ExitTable* exits() const { return exits_.get(); }
   RouterId self() const { return self_; }
   const PrefixOwners& owners() const { return *owners_; }
   bool is_withholding(RouterId owner) const { return owners_->standing_of(owner).groups.withholding; }
 
   // The nearest reachable owner of the longest prefix that has one (the lowest id among equals), as far as
-  // owners() allow, or kNone. The flow matters only where exits() share a prefix.
-  RouterId egress_for(const IpAddress& destination, const RouteTable& routes, std::uint64_t flow = 0) const;
-  RouterId egress_for_packet(ByteView packet, const RouteTable& routes) const;
+  // owners() allow, or kNone.
+  RouterId egress_for(const IpAddress& destination, const RouteTable& routes) const;
+  // For a packet whose egress the host has named (rule T12). With kNone it has not.
+  RouterId egress_for(const IpAddress& destination, const RouteTable& routes, RouterId named) const;
+  // Then it gets every packet that names it.
+  bool is_sound(RouterId named, const RouteTable& routes) const;
   // An owner of the longest prefix, whether or not it can be reached, or kNone.
   RouterId owner_of(const IpAddress& address) const;
   // Whether it has a longest prefix, and `router` does not claim that, in whatever state.
@@ -67,21 +57,15 @@ class PrefixTable {
   std::vector<RouterId> owners_of(const IpPrefix& prefix) const;
   // Whether this router has a prefix, of any length, that holds the address.
   bool owns(const IpAddress& address) const;
-  // Whether it may be another router's exit for the address. Its host may have ways that exits() do not show.
-  bool may_be_exit_for(const IpAddress& address, const RouteTable& routes) const;
 
   struct Way {
     RouterId owner{};             // kNone: there is none.
     Cost cost = 0;                // Not clean if the route or the owner is a last resort.
     bool is_last_resort = false;  // The owner.
     bool is_awaited = false;      // There is none, but there will be.
-    bool is_learnt = false;       // The owner has the prefix from its kernel.
   };
   // To the best owner of exactly this prefix, which is this router if that is one of them.
   Way way_to(const IpPrefix& prefix, const RouteTable& routes) const;
-  // By its longest prefix alone, unless that is a default route: an aggregate's owner is not the router
-  // meant.
-  Way way_to_next_hop(const IpAddress& address, const RouteTable& routes) const;
 
   struct Admission {
     bool owns_source = false;
@@ -108,18 +92,12 @@ class PrefixTable {
   template <typename Key>
   void change_family(Family<Key>& family, std::span<const OwnedPrefix> added,
                      std::span<const OwnedPrefix> removed) const;
-  RouterId egress_from(const IpAddress& source, const IpAddress& destination, const RouteTable& routes,
-                       std::uint64_t flow) const;
   template <typename Key>
   RouterId egress_by(const PrefixTrie<Key>& trie, Key key, const typename PrefixTrie<Key>::Claim* claim,
                      const RouteTable& routes) const;
   template <typename Key>
   Choice choose(const PrefixTrie<Key>& trie, const IpAddress& address,
                 const typename PrefixTrie<Key>::Claim* claim, const RouteTable& routes) const;
-  template <typename Key, typename Match, typename Hash>
-  RouterId egress_with_exits(const PrefixTrie<Key>& trie, Key source, Key key,
-                             const typename PrefixTrie<Key>::Claim* claim, Match match,
-                             const RouteTable& routes, const Hash& hash) const;
   RouterId allow_for_newcomers(Choice choice, const IpAddress& address, const RouteTable& routes) const;
   template <typename Key>
   RouterId first_owner(const PrefixTrie<Key>& trie, const typename PrefixTrie<Key>::Claim* claim) const;
@@ -146,7 +124,6 @@ class PrefixTable {
   Family<std::uint32_t> v4_;
   Family<Ipv6Key> v6_;
   std::shared_ptr<const PrefixOwners> owners_ = std::make_shared<PrefixOwners>();
-  std::shared_ptr<const ExitTable> exits_;
 };
 
 }  // namespace plantain

@@ -1,47 +1,32 @@
-// The answer to `show exits`.
+// The answer to `show exits`: the routers that flood a default route, and so stand in for an exit that fails.
 #include <nlohmann/json.hpp>
 
-#include "core/forward/exit_table.hpp"
 #include "core/forward/prefix_table.hpp"
 #include "daemon/api/topology_views.hpp"
+#include "runtime/tun/tap_frame.hpp"
 
 namespace plantain {
-namespace {
 
-using nlohmann::json;
-
-const char* state_of(const IpAddress& next_hop, const PrefixTable::Way& way) {
-  if (is_wildcard(next_hop)) return "no_next_hop";
-  if (way.owner == RouterId::kNone) return "unreachable";
-  if (way.cost >= kSuspectPenalty) return "suspect";
-  return way.is_last_resort ? "last_resort" : "up";
-}
-
-}  // namespace
-
-json TopologyViews::exits() const {
+nlohmann::json TopologyViews::exits() const {
   const PrefixTable& prefixes = *snapshot_.table->prefixes;
-  json rows = json::array();
-  if (prefixes.exits() == nullptr) return rows;
-  std::map<std::pair<Exit::Kind, IpAddress>, std::size_t> counts;
-  for (const ExitTable::Group& group : prefixes.exits()->groups()) {
-    for (const Exit& exit : group.exits) counts[{exit.kind, exit.next_hop}] += group.prefixes;
-  }
-  for (const auto& [exit, count] : counts) {
-    const auto& [kind, next_hop] = exit;
-    json row = {{"next_hop", nullptr}, {"router", nullptr}, {"cost", nullptr}, {"prefixes", count}};
-    if (kind == Exit::Kind::kBackbone) {
-      const PrefixTable::Way way = prefixes.way_to_next_hop(next_hop, snapshot_.table->routes_to_owners());
-      row["state"] = state_of(next_hop, way);
-      if (!is_wildcard(next_hop)) row["next_hop"] = to_string(next_hop);
-      if (way.owner != RouterId::kNone)
-        row.update({{"router", directory_.label(way.owner)}, {"cost", without_penalty(way.cost)}});
-    } else if (kind == Exit::Kind::kOwn) {
-      row.update({{"router", directory_.label(self())}, {"state", "own"}});
-    } else {
-      row["state"] = kind == Exit::Kind::kDiscard ? "discard" : "throw";
+  const RouteTable& routes = snapshot_.table->routes_to_owners();
+  nlohmann::json rows = nlohmann::json::array();
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    const std::vector<RouterId> owners = prefixes.owners_of({{family}});
+    for (auto owner = owners.rbegin(); owner != owners.rend(); ++owner) {
+      const GroupStates& groups = prefixes.owners().standing_of(*owner).groups;
+      nlohmann::json row = {{"next_hop", to_string(gateway_naming(*owner, family))},
+                            {"router", directory_.label(*owner)},
+                            {"state", *owner == self() ? "own" : "unreachable"},
+                            {"cost", nullptr}};
+      if (reaches(routes, *owner) && !groups.withholding) {
+        const Cost cost = routes[raw(*owner)].distance;
+        const bool is_last_resort = groups.last_resort || groups.starting;
+        row["state"] = cost >= kSuspectPenalty ? "suspect" : is_last_resort ? "last_resort" : "up";
+        row["cost"] = without_penalty(cost);
+      }
+      rows.push_back(std::move(row));
     }
-    rows.push_back(std::move(row));
   }
   return rows;
 }

@@ -72,7 +72,6 @@ json status_view(const HealthSnapshot& health) {
           {"prefixes_drained", health.are_prefixes_drained()},
           {"routes_left_out", health.leaves_routes_out},
           {"install_table", table_view(health.kernel.tables.install_table, health.kernel.installed_routes)},
-          {"follow_table", table_view(health.kernel.tables.follow_table, health.kernel.followed_routes)},
           {"routes_refused", health.kernel.refused_routes},
           {"standby_ignored_for", health.standby.older_routers},
           {"confirm_within_s", health.trial_end != kNever

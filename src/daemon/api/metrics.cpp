@@ -78,7 +78,6 @@ void write_router(Exposition& out, const HealthSnapshot& health) {
       .sample(health.leaves_routes_out);
   out.family("routes_installed", "The backbone's prefixes that are in install_table.")
       .sample(health.kernel.installed_routes);
-  out.family("routes_followed", "The prefixes of follow_table.").sample(health.kernel.followed_routes);
   out.family("routes_refused", "Routes that the kernel would not take.").sample(health.kernel.refused_routes);
   out.family("reload_on_trial", "1 while a reload has yet to be confirmed.")
       .sample(health.trial_end != kNever);

@@ -16,6 +16,8 @@
 #include "daemon/config/words.hpp"
 #include "daemon/history/event.hpp"
 #include "daemon/igp/igp_state.hpp"
+#include "core/forward/edge_policy.hpp"
+#include "runtime/fib/gateways.hpp"
 
 namespace plantain {
 namespace {
@@ -65,9 +67,16 @@ RouterId TopologyViews::resolve(std::string_view text) const {
   }
 }
 
-RouterId TopologyViews::egress_for(const IpAddress& address, std::uint64_t flow) const {
-  const RouterId egress =
-      snapshot_.table->prefixes->egress_for(address, snapshot_.table->routes_to_owners(), flow);
+RouterId TopologyViews::egress_for(const IpAddress& address) const {
+  const ForwardingTable& table = *snapshot_.table;
+  RouterId named = RouterId::kNone;
+  if (table.edge && table.edge->is_border()) {
+    const std::optional<HostsChoice> choice = hosts_choice_for(address);
+    if (!choice) throw InputError("the host has no route to " + to_string(address));
+    if (!choice->enters_device) return self();
+    named = choice->named;
+  }
+  const RouterId egress = table.prefixes->egress_for(address, table.routes_to_owners(), named);
   if (egress != RouterId::kNone) return egress;
   const std::string refusal = "no reachable router owns " + to_string(address);
   const RouterId owner = snapshot_.table->prefixes->owner_of(address);
@@ -233,7 +242,7 @@ Bytes TopologyViews::trail_from(RouterId ingress, RouterId egress) const {
 
 json TopologyViews::flow(const Flow& flow, RouterId ingress, std::uint8_t dscp) const {
   const ForwardingTable& table = *snapshot_.table;
-  const RouterId egress = egress_for(flow.destination, flow_hash(flow));
+  const RouterId egress = egress_for(flow.destination);
   const Bytes trail_bytes = trail_from(ingress, egress);
   const TrailView trail(trail_bytes.data(), trail_bytes.size() / kTrailHopSize);
   const bool routable = is_routable(flow.source) && is_routable(flow.destination);

@@ -37,7 +37,7 @@ class TopologyViews {
 
  private:
   static nlohmann::json names_on(EdgeIndex edge, const EdgeLabels& labels);
-  RouterId egress_for(const IpAddress& address, std::uint64_t flow = 0) const;
+  RouterId egress_for(const IpAddress& address) const;
   void add_prefixes(RouterId id, nlohmann::json& entry) const;
   Bytes trail_from(RouterId ingress, RouterId egress) const;
   // Null if the router is unreachable.

@@ -30,6 +30,8 @@ CaptureSettings read_capture(const TomlValue& value, std::string_view tun) {
   for (const TomlValue& item : table.array_or_empty("circuits")) {
     const std::string& name = capture.circuits.emplace_back(read_interface(item));
     if (name == tun) item.fail("is the TUN device, and what leaves that must not enter it again");
+    if (name.find_first_of("*:") != std::string::npos || name.ends_with('+'))
+      item.fail("must name one interface; a rule cannot match a pattern, or an address's label");
     if (name == "lo") item.fail("would capture the links too; list the host's own sources in host_addresses");
   }
   for (const TomlValue& item : table.array_or_empty("host_addresses")) {

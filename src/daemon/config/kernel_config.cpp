@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <linux/rtnetlink.h>
 
+#include "daemon/config/router_config.hpp"
+
 namespace plantain {
 
 KernelSettings read_kernel_tables(const TomlTable& table, bool has_tun,
@@ -20,11 +22,29 @@ KernelSettings read_kernel_tables(const TomlTable& table, bool has_tun,
     if (number == advertise_table) value->fail("must differ from advertise_table");
     settings.*setting = number;
   }
-  if (settings.follow_table && settings.follow_table == settings.install_table &&
-      settings.follow_table != kMainTable)
-    table.required("follow_table")
-        .fail("must differ from install_table, unless both are the main table, 254");
   return settings;
+}
+
+void convert_border(RouterConfig& config) {
+  if (config.kernel == KernelSettings{}) return;
+  config.kernel = {.install_table = kMainTable};
+  config.capture.destinations.clear();
+}
+
+std::string border_fault(const RouterConfig& config) {
+  if (config.kernel == KernelSettings{}) return "";
+  if (config.kernel.follow_table || !config.kernel.is_border() || !config.capture.destinations.empty()) {
+    return "BGP and the router now share the main table. Run `plantain config generate` again, or set "
+           "install_table = 254 and remove follow_table and capture.destinations. Then convert the host, as "
+           "docs/bgp.md says under \"Converting a border\"";
+  }
+  if (config.edge.source_check != SourceCheck::kOff) {
+    return "with install_table the router does not know BGP's customers. Filter their sources on the host, as "
+           "docs/hosts.md says, and set source_check = \"off\"";
+  }
+  if (config.advertise_table == kMainTable) return "advertise_table must differ from the main table, which BGP fills";
+  if (!config.access.tun_prefixes.empty()) return "install_table cannot be used together with access.tun_prefixes";
+  return config.capture.is_on() ? "" : "with install_table, only what [capture] names enters the device";
 }
 
 }  // namespace plantain

@@ -349,6 +349,7 @@ RouterConfig parse_config_alone(std::string_view text, const fs::path& file) {
 
 RouterConfig parse_config(std::string_view text, const fs::path& file) {
   RouterConfig config = parse_config_alone(text, file);
+  if (const std::string fault = border_fault(config); !fault.empty()) throw InputError(file, fault);
   if (!config.key_file.empty()) config.router.keys = read_key_file(config.key_file, &config.router.ports);
   return config;
 }

@@ -24,6 +24,7 @@ void require_reloadable(const RouterConfig& loaded, const RouterConfig& edited) 
   require(loaded.batching == edited.batching, "batching");
   require(loaded.access == edited.access, "[access]");
   require(loaded.advertise_table == edited.advertise_table, "advertise_table in [kernel]");
+  require(loaded.kernel == edited.kernel, "install_table in [kernel]");
   require(loaded.igp.has_value() == edited.igp.has_value(), "whether there is an [igp]");
   require(loaded.lab == edited.lab, "[lab]");
 }

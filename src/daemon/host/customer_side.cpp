@@ -36,12 +36,10 @@ PrefixSet without_ipv6(const PrefixSet& prefixes, const PrefixSet& kept) {
   return PrefixSet(std::move(left));
 }
 
-bool has_ipv4_exit_in_backbone(const ExitTable& table) {
-  return std::ranges::any_of(table.groups(), [](const ExitTable::Group& group) {
-    return std::ranges::any_of(group.exits, [](const Exit& exit) {
-      return exit.kind == Exit::Kind::kBackbone && exit.next_hop.family == IpFamily::kV4;
-    });
-  });
+std::shared_ptr<TunDevice> open_device(const RouterConfig& config) {
+  if (config.access.tun.empty()) return nullptr;
+  return std::make_shared<TunDevice>(config.access.tun, config.workers,
+                                     config.kernel.is_border() ? DeviceKind::kTap : DeviceKind::kTun);
 }
 
 KernelSettings tables_of(const RouterConfig& config) {
@@ -52,13 +50,11 @@ KernelSettings tables_of(const RouterConfig& config) {
 
 CustomerSide::CustomerSide(const RouterConfig& config)
     : id_(config.router.id),
-      device_(config.access.tun.empty() ? nullptr
-                                        : std::make_shared<TunDevice>(config.access.tun, config.workers)),
+      device_(open_device(config)),
       device_prefixes_(config.access.tun_prefixes),
       table_(config.advertise_table),
       deliveries_(std::make_shared<RecentDeliveries>(random_seed())),
-      kernel_(config.kernel),
-      exits_(kernel_.follow_table ? std::make_shared<ExitTable>() : nullptr) {
+      host_{.is_border = config.kernel.is_border()} {
   set_device_mtu(config);
   reconfigure(config);
 }
@@ -68,7 +64,7 @@ CustomerSide::~CustomerSide() = default;
 void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plane,
                          const std::function<void()>& prefixes_changed,
                          const std::function<void()>& tunnels_changed,
-                         const std::function<void()>& exits_changed) {
+                         const std::function<void()>& policy_changed) {
   if (!device_ && !table_) return;
   const auto device_changed = [=, this, &plane](bool is_up) {
     inbox->post([=, this, &plane] {
@@ -96,12 +92,13 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
       tunnels_changed();
     });
   };
-  const auto take_own_sources = [=, this](const std::vector<IpPrefix>& addresses) {
+  const auto take_own_sources = [=, this](const Capture::OwnSources& sources) {
     inbox->post([=, this] {
-      own_sources_ = PrefixCover(addresses);
+      host_.addresses = PrefixCover(sources.addresses);
+      host_.needs_guard = sources.needs_guard;
       make_policy();
       brief_watch();
-      exits_changed();
+      policy_changed();
     });
   };
   const auto ipv6_changed = [=, this](bool has_ipv6) {
@@ -115,36 +112,9 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
                  HostWatch::Listener{device_changed, routes_changed, circuits_failed, table_read,
                                      limit_crossed, take_tunnels, take_own_sources, ipv6_changed});
   brief_watch();
-  const auto newest_exits = std::make_shared<LatestBox<std::shared_ptr<const ExitTable>>>();
-  post_exits_ = [=, this](const std::shared_ptr<const ExitTable>& exits) {
-    if (newest_exits->put(exits)) return;
-    inbox->post([=, this] {
-      take_exits(*newest_exits->take());
-      exits_changed();
-    });
-  };
-  if (kernel_.follow_table || captured_alone_) follower().follow({kernel_.follow_table, captured_alone_});
 }
 
-void CustomerSide::take_exits(std::shared_ptr<const ExitTable> exits) {
-  const bool had_any = has_lost_exits_ || (exits_ && has_ipv4_exit_in_backbone(*exits_));
-  exits_ = std::move(exits);
-  const bool has_lost = had_any && exits_ && !has_ipv4_exit_in_backbone(*exits_);
-  if (std::exchange(has_lost_exits_, has_lost) != has_lost) brief_installer();
-}
-
-TableFollower& CustomerSide::follower() {
-  if (!follower_) follower_ = std::make_unique<TableFollower>(id_, device_, post_exits_);
-  return *follower_;
-}
-
-void CustomerSide::brief_installer() {
-  if (installer_)
-    installer_->set_surroundings(
-        {kernel_.follow_table.has_value(), captured_, links_, is_detour_, has_lost_exits_});
-}
-
-void CustomerSide::make_policy() { policy_ = std::make_shared<EdgePolicy>(edge_, deliveries_, own_sources_); }
+void CustomerSide::make_policy() { policy_ = std::make_shared<EdgePolicy>(edge_, deliveries_, host_); }
 
 void CustomerSide::brief_watch() {
   if (!watch_) return;
@@ -159,10 +129,7 @@ void CustomerSide::watch_links(const std::vector<PortSettings>& ports) {
     if (!port.roams && !is_loopback(port.neighbor_address.address))
       links[port.number] = {port.neighbor_address, port.outlet};
   }
-  links_.clear();
-  for (const auto& [port, link] : links) links_.push_back(link);
   watch_->set_links(std::move(links));
-  brief_installer();
 }
 
 // Threads are started before anything changes, since the host may refuse them.
@@ -171,11 +138,10 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   if (tables.install_table && device_ && !installer_)
     installer_ = std::make_unique<TableInstaller>(device_, config.igp.has_value());
   std::optional<std::vector<IpPrefix>> captured_alone;
-  if (device_ && config.capture.is_on() && !config.igp && !tables.follow_table)
-    captured_alone = config.capture.destinations;
-  if (post_exits_ && (tables.follow_table != kernel_.follow_table || captured_alone != captured_alone_))
-    follower().follow({.table = tables.follow_table, .captured = captured_alone, .is_reload = true});
-  if (installer_) installer_->guard(tables.install_table, id_, config.router.timers.dead);
+  if (device_ && config.capture.is_on() && !tables.install_table) captured_alone = config.capture.destinations;
+  if (captured_alone && !follower_) follower_ = std::make_unique<TableFollower>(id_, device_);
+  if (captured_alone != captured_alone_) follower_->follow(captured_alone);
+  if (installer_) installer_->guard(id_, config.router.timers.dead);
   kernel_ = tables;
   captured_alone_ = std::move(captured_alone);
   configured_ = config.router.prefixes;
@@ -186,10 +152,8 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   configured_icmp_sources_ = edge_.icmp_sources;
   add_icmp_sources(configured_, edge_.icmp_sources);
   make_policy();
-  capture_ = {config.router.id, config.capture, kernel_};
-  captured_ = config.capture;
+  capture_ = {config.router.id, config.capture, kernel_, table_};
   brief_watch();
-  brief_installer();
 }
 
 void CustomerSide::set_device_mtu(const RouterConfig& config) const {
@@ -206,18 +170,15 @@ PrefixSet CustomerSide::prefixes() const {
 
 std::shared_ptr<const ForwardingTable> CustomerSide::with_policy(ForwardingTable table) const {
   table.edge = policy_;
-  if (exits_ && table.prefixes)
-    table.prefixes = std::make_shared<PrefixTable>(table.prefixes->with_exits(exits_));
   return std::make_shared<ForwardingTable>(std::move(table));
 }
 
 void CustomerSide::tell_host(const ForwardingTable& table, bool steps_aside) {
-  if (installer_) installer_->install(steps_aside ? std::nullopt : kernel_.install_table, table);
+  if (installer_) installer_->install(table, steps_aside);
 }
 
 void CustomerSide::avoid(std::shared_ptr<const DetourTest> is_detour) {
-  is_detour_ = std::move(is_detour);
-  brief_installer();
+  if (installer_) installer_->avoid(std::move(is_detour));
 }
 
 KernelStatus CustomerSide::kernel_status() const {
@@ -226,10 +187,6 @@ KernelStatus CustomerSide::kernel_status() const {
     status.installed_routes = installer_->installed();
     status.refused_routes = installer_->refused();
     status.is_behind = installer_->is_behind();
-  }
-  if (exits_) {
-    status.followed_routes = exits_->size();
-    status.is_behind |= !exits_->is_whole();
   }
   return status;
 }

@@ -12,7 +12,6 @@
 
 namespace plantain {
 
-class ExitTable;
 class TableFollower;
 class TableInstaller;
 
@@ -28,7 +27,7 @@ class CustomerSide {
   // From now on, has the owner of `inbox` tell `plane` what can be delivered, or call one of the three.
   void watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plane,
              const std::function<void()>& prefixes_changed, const std::function<void()>& tunnels_changed,
-             const std::function<void()>& exits_changed);
+             const std::function<void()>& policy_changed);
   void watch_links(const std::vector<PortSettings>& ports);
   // Whether the port's link is a tunnel that would run through the network itself.
   bool swallows(PortNumber port) const { return tunnelled_.contains(port); }
@@ -47,9 +46,6 @@ class CustomerSide {
  private:
   void make_policy();
   void brief_watch();
-  void brief_installer();
-  void take_exits(std::shared_ptr<const ExitTable> exits);
-  TableFollower& follower();
 
   const RouterId id_;
   const std::shared_ptr<TunDevice> device_;
@@ -60,20 +56,14 @@ class CustomerSide {
   PrefixSet without_device_;
   PrefixSet without_ipv6_;
   EdgePolicy::Settings edge_;
-  PrefixCover own_sources_;
+  EdgePolicy::Host host_;
   std::shared_ptr<const EdgePolicy> policy_;
   std::vector<IpAddress> configured_icmp_sources_;
   Capture capture_;
-  CaptureSettings captured_;
   std::optional<std::vector<IpPrefix>>
-      captured_alone_;  // Its destinations, unless a table or an IGP decides.
-  std::vector<Destination> links_;
+      captured_alone_;  // Its destinations, unless BGP or an IGP decides.
   KernelSettings kernel_;
-  std::shared_ptr<const ExitTable> exits_;
-  std::function<void(std::shared_ptr<const ExitTable>)> post_exits_;
   std::set<PortNumber> tunnelled_;
-  std::shared_ptr<const DetourTest> is_detour_;
-  bool has_lost_exits_ = false;
   bool leaves_routes_out_ = false;
   bool is_device_up_ = true;
   bool has_ipv6_ = true;  // The device.

@@ -172,8 +172,12 @@ void HostWatch::keep_capture() {
   may_have_stray_routes_ = false;
   const Duration spent = cpu_spent();
   capture_->keep(device_->index());
-  const auto own = capture_->has_lifted_source_check() ? hosts_ipv4_addresses() : std::vector<IpPrefix>{};
+  const Capture::OwnSources& own = capture_->own_sources();
   if (std::exchange(own_sources_, own) != own) listener_.own_sources_changed(own);
+  for (const std::string& line : capture_->warnings()) {
+    if (!warnings_.contains(line)) spdlog::warn(line);
+  }
+  warnings_ = capture_->warnings();
   keep_capture_at_ =
       now + std::clamp(kCheckRestFactor * (cpu_spent() - spent), kCheckInterval, kLongestCaptureInterval);
 }

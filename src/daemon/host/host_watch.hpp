@@ -25,8 +25,7 @@ class HostWatch {
     std::function<void(IpFamily)> table_read;  // Once for each.
     std::function<void(bool is_over)> limit_crossed;
     std::function<void(std::set<PortNumber>)> tunnels_changed;  // See tunnelled_through().
-    // The host's addresses, while the host itself no longer refuses them as sources at the device.
-    std::function<void(std::vector<IpPrefix>)> own_sources_changed;
+    std::function<void(Capture::OwnSources)> own_sources_changed;
     std::function<void(bool has_ipv6)> ipv6_changed;  // Of the device, which counts as having it until then.
   };
 
@@ -64,7 +63,8 @@ class HostWatch {
   LatestBox<Capture> new_capture_;
   std::optional<Capture> capture_;
   bool may_have_stray_routes_ = true;
-  std::vector<IpPrefix> own_sources_;
+  Capture::OwnSources own_sources_;
+  std::set<std::string> warnings_;
   Instant keep_capture_at_{};
   LatestBox<std::map<PortNumber, Destination>> new_links_;
   std::map<PortNumber, Destination> links_;

@@ -11,8 +11,7 @@ struct KernelStatus {
   KernelSettings tables;
   std::size_t installed_routes = 0;
   std::size_t refused_routes = 0;
-  std::size_t followed_routes = 0;
-  bool is_behind = false;  // Routes have yet to be installed, or read for the first time.
+  bool is_behind = false;  // Routes have yet to be installed.
 };
 
 }  // namespace plantain

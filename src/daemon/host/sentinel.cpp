@@ -6,12 +6,14 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <csignal>
 
-#include "runtime/fib/route_writer.hpp"
+#include "runtime/base/kernel_settings.hpp"
+#include "runtime/fib/border_table.hpp"
 
 namespace plantain {
 namespace {
@@ -27,11 +29,23 @@ struct SignOfLife {
   std::array<char, IF_NAMESIZE> device_name{};
 };
 
-// A device that the router made goes with it, and its successor's has another index.
-bool is_device_open(const SignOfLife& last) {
-  std::optional<KernelInterface> device = kernel_interface(static_cast<int>(last.device));
-  if (!device && last.device != 0) device = kernel_interface(last.device_name.data());
-  return device && device->has_carrier;
+// An abstract address, so each network namespace has its own. The device cannot tell, since a service manager
+// may keep that open. None if `use` fails.
+FileDescriptor presence_socket(std::string_view device, decltype(::connect) use) {
+  sockaddr_un address{AF_UNIX};
+  fmt::format_to_n(&address.sun_path[1], sizeof address.sun_path - 1, "{}/{}", kSentinelName, device);
+  FileDescriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (use(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0) return {};
+  return socket;
+}
+
+// Whether it comes true in that time.
+bool wait_for(const std::function<bool()>& condition, Duration time) {
+  for (Duration waited{}; !condition(); waited += kExitPollInterval) {
+    if (waited >= time) return false;
+    std::this_thread::sleep_for(kExitPollInterval);
+  }
+  return true;
 }
 
 bool hears_router_within(std::chrono::milliseconds time) {
@@ -39,7 +53,9 @@ bool hears_router_within(std::chrono::milliseconds time) {
   return ::poll(&router, 1, static_cast<int>(time.count())) > 0;
 }
 
-void remove_routes(const SignOfLife& last, const std::function<bool()>& is_called_off) {
+void withdraw(const SignOfLife& last, const std::function<bool()>& is_called_off) {
+  if (last.order.installed == kMainTable)
+    return fence_single_addresses(static_cast<int>(last.device), is_called_off);
   for (const std::uint32_t table : {last.order.installed, last.order.bypass}) {
     if (table != 0) remove_routers_routes_by(static_cast<int>(last.device), table, is_called_off);
   }
@@ -53,7 +69,7 @@ SignOfLife watch_until_router_ends() {
       if (::recv(STDIN_FILENO, &last, sizeof last, 0) <= 0) return last;
       silence = {};
     } else if (silence < last.order.patience && (silence += kSignInterval) >= last.order.patience) {
-      remove_routes(last, [] { return hears_router_within(0ms); });
+      withdraw(last, [] { return hears_router_within(0ms); });
       ::send(STDIN_FILENO, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
     }
   }
@@ -61,17 +77,15 @@ SignOfLife watch_until_router_ends() {
 
 }  // namespace
 
-// The router may close the device after the socket. If that stays open, the routes are its successor's.
+// The router may give up its address after the socket. If that stays taken, the routes are its successor's.
 int run_sentinel() try {
   ::prctl(PR_SET_NAME, kSentinelName.data());
   const SignOfLife last = watch_until_router_ends();
-  for (Duration waited{}; waited < kLongestExit && is_device_open(last); waited += kExitPollInterval)
-    std::this_thread::sleep_for(kExitPollInterval);
-  const auto has_successor = [&] { return is_device_open(last); };
-  remove_routes(last, has_successor);
+  const auto has_router = [&] { return bool(presence_socket(last.device_name.data(), ::connect)); };
+  if (!wait_for(std::not_fn(has_router), kLongestExit) || wait_for(has_router, last.order.grace)) return 0;
+  withdraw(last, has_router);
   if (last.order.bypass != 0)
-    remove_routers_routes(
-        last.order.bypass, [](const auto&... /*route*/) { return true; }, has_successor);
+    remove_routes(routers_routes(last.order.bypass, [](const FoundRoute& /*found*/) { return true; }), has_router);
   return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s: %s\n", kSentinelName.data(), error.what());
@@ -91,6 +105,7 @@ void Sentinel::send_sign(const FileDescriptor& socket) const {
 
 StepThread::Rest Sentinel::step() {
   if (const auto news = new_order_.take()) order_ = *news;
+  if (!presence_) presence_ = presence_socket(device_->name(), ::bind);
   if (!socket_) start_process();
   char notice = 0;
   const ssize_t size = ::recv(socket_.get(), &notice, 1, MSG_DONTWAIT);

@@ -1,5 +1,5 @@
-// A process that removes a router's installed routes when the router dies or its whole process stands still.
-// A persistent device keeps them, and FRR, or a host whose firewall was reloaded, would go on using them.
+// A process that removes a router's installed routes when the router has ended or its whole process stands
+// still. A persistent device keeps them, and BGP, or a host whose firewall was reloaded, would go on using them.
 #pragma once
 
 #include <sys/types.h>
@@ -22,7 +22,8 @@ class Sentinel {
     // Tables, or 0 for none.
     std::uint32_t installed = 0;
     std::uint32_t bypass = 0;  // It may have more throws than a router has time to remove as it ends.
-    Duration patience{};
+    Duration patience{};  // With a router that stands still,
+    Duration grace{};     // and for the successor of one that has ended.
   };
 
   // `routes_removed` is called on a thread of its own, in a router that has stood still.
@@ -40,6 +41,7 @@ class Sentinel {
   const std::function<void()> routes_removed_;
   LatestBox<Order> new_order_;
   Order order_;
+  FileDescriptor presence_;  // Tells an earlier life's sentinel that it has a successor.
   FileDescriptor socket_;
   pid_t process_ = 0;
   StepThread thread_{"sentinel", {}, [this] { return step(); }};

@@ -1,6 +1,7 @@
 #include "runtime/fib/capture.hpp"
 
 #include <linux/fib_rules.h>
+#include <linux/if.h>
 
 #include <map>
 #include <set>
@@ -10,6 +11,7 @@
 #include "runtime/netlink/netlink.hpp"
 #include "runtime/netlink/netlink_request.hpp"
 #include "runtime/netlink/reverse_path.hpp"
+#include "runtime/tun/tap_frame.hpp"
 
 namespace plantain {
 namespace {
@@ -18,38 +20,33 @@ using namespace netlink;
 
 // The last before the main table's, so that every rule of the operator's comes first.
 constexpr std::uint32_t kPriority = 32'765;
-// RouteLookup's rules take no traffic, and no rule of the operator's may hide a table from them.
-constexpr std::uint32_t kLookupPriority = 1;
+// The first after it.
+constexpr std::uint32_t kLastPriority = 32'767;
 constexpr const char* kFromTheHost = "lo";
 
-// As to kLinkMark.
-enum class Marks : std::uint8_t { kAny, kUnmarked, kMarked };
-
 struct Selector {
+  // Those that take any packet come last.
+  enum class Turn : std::uint8_t { kNamed, kTheRest, kAfterMain };
+
   IpFamily family{};
+  Turn turn{};
   std::string interface = kFromTheHost;
   std::optional<IpAddress> source;
   // The first and last, or none. For the host's own ICMP, Linux matches a rule's ports against type and code.
   std::array<std::uint8_t, 2> icmp_types{};
-  Marks marks{};
+  bool is_unmarked = false;  // As to kLinkMark.
 
-  std::uint32_t priority() const {
-    return icmp_types[0] == lookup_icmp_type(family) ? kLookupPriority : kPriority;
-  }
   auto operator<=>(const Selector&) const = default;
 };
 
 struct Lookup {
-  std::uint32_t table = 0;          // 0: the packet is refused as unreachable.
+  std::uint32_t table = 0;          // 0: the packet passes over the main table's own rule.
   std::uint32_t shortest = 0;       // Shorter prefixes do not count.
   std::uint32_t skipped_group = 0;  // Routes by its interfaces do not count.
 
   bool operator==(const Lookup&) const = default;
 };
 
-// Every prefix counts, as with 0. But a request to remove a rule takes 0 to mean any length, and would hit an
-// earlier rule for the same table. `ip rule` shows it as suppress_prefixlength -2.
-constexpr std::uint32_t kAnyLengthAgain = UINT32_MAX;
 constexpr Lookup kHostsOwnNetworks{kMainTable, 1};
 
 // Rules of one priority are tried in the order in which they came.
@@ -60,28 +57,45 @@ void carry_out(Request& request) {
     throw std::runtime_error(std::string("cannot set up [capture]: ") + nl_geterror(result));
 }
 
-Rules routers_rules() {
+struct FoundRules {
   Rules rules;
+  // A later rule of their priority was meant to come first: one of the operator's, such as that for the table
+  // `local` on a host with VRFs, or one that names its packets.
+  std::set<Selector> overtaken;
+};
+
+FoundRules routers_rules() {
+  FoundRules found;
   const bool is_whole = Request(RTM_GETRULE, NLM_F_DUMP, fib_rule_hdr{}).run([&](const nlmsghdr& message) {
     const std::optional<IpFamily> family = family_of(header_of<fib_rule_hdr>(message).family);
     const Attributes attributes(message, sizeof(fib_rule_hdr));
-    if (!family || attributes.byte(FRA_PROTOCOL) != kCaptureProtocol) return;
-    Selector selector{*family, attributes.text(FRA_IIFNAME)};
+    const std::uint32_t priority = attributes.word(FRA_PRIORITY);
+    if (!family || (priority != kPriority && priority != kLastPriority)) return;
+    if (attributes.byte(FRA_PROTOCOL) != kCaptureProtocol) {
+      for (const auto& [selector, lookups] : found.rules) {
+        if (priority == kPriority && selector.family == *family) found.overtaken.insert(selector);
+      }
+      return;
+    }
+    Selector selector{*family, Selector::Turn::kNamed, attributes.text(FRA_IIFNAME)};
+    if (selector.interface.empty()) {
+      selector.turn = priority == kPriority ? Selector::Turn::kTheRest : Selector::Turn::kAfterMain;
+    } else if (const Selector rest{*family, Selector::Turn::kTheRest, ""}; found.rules.contains(rest)) {
+      found.overtaken.insert(rest);
+    }
     if (attributes[FRA_SRC] != nullptr) selector.source = attributes.address(FRA_SRC, *family);
-    if (attributes.word(FRA_FWMASK) == kLinkMark)
-      selector.marks = attributes.word(FRA_FWMARK) != 0 ? Marks::kMarked : Marks::kUnmarked;
+    selector.is_unmarked = attributes.word(FRA_FWMASK) == kLinkMark;
     if (const ByteView bytes = attributes.bytes(FRA_DPORT_RANGE);
         bytes.size() >= sizeof(fib_rule_port_range)) {
       const auto ports = load<fib_rule_port_range>(bytes.data());
       selector.icmp_types = {std::uint8_t(ports.start >> 8), std::uint8_t(ports.end >> 8)};
     }
-    if (attributes.word(FRA_PRIORITY) != selector.priority()) return;
     const std::uint32_t shortest =
         attributes[FRA_SUPPRESS_PREFIXLEN] != nullptr ? attributes.word(FRA_SUPPRESS_PREFIXLEN) + 1 : 0;
-    rules[selector].push_back({attributes.word(FRA_TABLE), shortest, attributes.word(FRA_SUPPRESS_IFGROUP)});
+    found.rules[selector].push_back({attributes.word(FRA_TABLE), shortest, attributes.word(FRA_SUPPRESS_IFGROUP)});
   });
   if (!is_whole) throw std::runtime_error("the host's rules changed while they were read");
-  return rules;
+  return found;
 }
 
 void change_rule(int type, const Selector& selector, const Lookup& lookup) {
@@ -89,17 +103,18 @@ void change_rule(int type, const Selector& selector, const Lookup& lookup) {
       type, NLM_F_ACK | (type == RTM_NEWRULE ? NLM_F_CREATE : 0),
       fib_rule_hdr{.family = number_of(selector.family),
                    .src_len = std::uint8_t(selector.source ? selector.source->bits() : 0),
-                   .action = std::uint8_t(lookup.table != 0 ? FR_ACT_TO_TBL : FR_ACT_UNREACHABLE)});
+                   .action = std::uint8_t(lookup.table != 0 ? FR_ACT_TO_TBL : FR_ACT_GOTO)});
   nl_msg* const message = request.message();
-  require(nla_put_u32(message, FRA_PRIORITY, selector.priority()));
+  require(nla_put_u32(message, FRA_PRIORITY, selector.turn == Selector::Turn::kAfterMain ? kLastPriority : kPriority));
   require(nla_put_u8(message, FRA_PROTOCOL, kCaptureProtocol));
   require(nla_put_u32(message, FRA_TABLE, lookup.table));
-  require(nla_put_string(message, FRA_IIFNAME, selector.interface.c_str()));
+  if (lookup.table == 0) require(nla_put_u32(message, FRA_GOTO, kLastPriority));
+  if (!selector.interface.empty()) require(nla_put_string(message, FRA_IIFNAME, selector.interface.c_str()));
   if (lookup.skipped_group != 0) require(nla_put_u32(message, FRA_SUPPRESS_IFGROUP, lookup.skipped_group));
   if (lookup.shortest != 0) require(nla_put_u32(message, FRA_SUPPRESS_PREFIXLEN, lookup.shortest - 1));
   if (selector.source) request.put(FRA_SRC, *selector.source);
-  if (selector.marks != Marks::kAny) {
-    require(nla_put_u32(message, FRA_FWMARK, selector.marks == Marks::kMarked ? kLinkMark : 0));
+  if (selector.is_unmarked) {
+    require(nla_put_u32(message, FRA_FWMARK, 0));
     require(nla_put_u32(message, FRA_FWMASK, kLinkMark));
   }
   if (const auto [first, last] = selector.icmp_types; first != 0) {
@@ -113,16 +128,16 @@ void change_rule(int type, const Selector& selector, const Lookup& lookup) {
 
 // The host owes errors, such as "too big", about what it forwards from the device. It routes them before it
 // chooses their source.
-std::set<Selector> selectors_for(const CaptureSettings& settings, const std::set<IpPrefix>& destinations) {
+std::set<Selector> selectors_for(const CaptureSettings& settings, const std::set<IpPrefix>& destinations, bool is_border) {
   std::set<IpFamily> families;
   for (const IpPrefix& prefix : destinations) families.insert(prefix.address.family);
   std::set<Selector> selectors;
   for (const std::string& circuit : settings.circuits) {
-    for (const IpFamily family : families) selectors.insert({family, circuit});
+    for (const IpFamily family : families) selectors.insert({.family = family, .interface = circuit});
   }
   for (const IpAddress& address : settings.host_addresses)
     selectors.insert({.family = address.family, .source = address});
-  if (!settings.circuits.empty()) {
+  if (!settings.circuits.empty() || is_border) {
     selectors.insert({{.family = IpFamily::kV4, .icmp_types = {3, 3}},
                       {.family = IpFamily::kV4, .icmp_types = {11, 12}},
                       {.family = IpFamily::kV6, .icmp_types = {1, 4}}});
@@ -131,41 +146,18 @@ std::set<Selector> selectors_for(const CaptureSettings& settings, const std::set
   return selectors;
 }
 
-// BGP's default route must not take the backbone's packets. So without install_table, which says which those
-// are, the router itself sorts them. BGP's routes that may lie inside the fence's prefixes come before it, so
-// that a host whose router has ended still serves its own circuits.
-std::vector<Lookup> lookups_into_device(RouterId router, const KernelSettings& tables,
-                                        std::uint32_t shortest_fenced) {
-  const Lookup device{capture_table_of(router)};
-  const Lookup bypass{inward_bypass_of(router)};
-  if (!tables.follow_table) return {bypass, kHostsOwnNetworks, device};
-  const Lookup followed{*tables.follow_table};
-  if (!tables.install_table) return {bypass, kHostsOwnNetworks, device, followed};
-  const Lookup installed{*tables.install_table};
-  std::vector<Lookup> lookups{bypass,
-                              kHostsOwnNetworks,
-                              installed,
-                              {held_table_of(router)},
-                              {followed.table, shortest_fenced},
-                              {fence_table_of(router)},
-                              followed,
-                              device};
-  if (installed.table == kMainTable) std::erase(lookups, installed);
-  return lookups;
-}
-
-// A reverse path filter checks a circuit's sources by these same rules, and asymmetric traffic passes only if
-// they find its source. Then rule P3 is left to stop what has no exit here.
-std::vector<Lookup> lookups_from_device(RouterId router, std::uint32_t followed, bool has_filter) {
-  const std::uint32_t group = capture_table_of(router);
-  return {{outward_bypass_of(router)}, {kMainTable, 1, group},         {hidden_main_table_of(router), 1},
-          {own_hops_table_of(router)}, {followed, 0, group},           {own_exits_table_of(router)},
-          {kMainTable, 0, group},      {hidden_main_table_of(router)}, {has_filter ? followed : 0}};
-}
-
-// A neighbour that roams may be at any address, so no route can be left out of the main table for it.
-std::vector<Lookup> lookups_for_links(RouterId router) {
-  return {{kMainTable, 0, capture_table_of(router)}, {hidden_main_table_of(router)}};
+// What has left the device takes the host's own exits, or else those that the router advertises. A reverse
+// path filter checks a circuit's sources by these same rules, and asymmetric traffic passes only if they find
+// its source. Then rule P3 is left to stop what has no exit here.
+void add_borders_rules(IpFamily family, const KernelInterface& device, std::uint32_t group,
+                       std::optional<std::uint32_t> advertise_table, Rules& rules) {
+  const Lookup own_exits{kMainTable, 0, group};
+  std::vector<Lookup> from_device{own_exits};
+  if (advertise_table) from_device.push_back({*advertise_table});
+  if (family == IpFamily::kV4 && has_reverse_path_filter()) from_device.push_back({kMainTable});
+  if (from_device.size() > 1) rules[{.family = family, .interface = device.name}] = std::move(from_device);
+  rules[{family, Selector::Turn::kTheRest, ""}] = {own_exits, {}};
+  rules[{family, Selector::Turn::kAfterMain, ""}] = {{RT_TABLE_DEFAULT}};
 }
 
 bool holds_in_order(const std::vector<Lookup>& found, const std::vector<Lookup>& wanted) {
@@ -174,14 +166,6 @@ bool holds_in_order(const std::vector<Lookup>& found, const std::vector<Lookup>&
     if (next != wanted.end() && *next == lookup) ++next;
   }
   return next == wanted.end();
-}
-
-std::vector<Lookup> with_repeats_marked(std::vector<Lookup> lookups) {
-  std::set<std::uint32_t> tables;
-  for (Lookup& lookup : lookups) {
-    if (!tables.insert(lookup.table).second && lookup.shortest == 0) lookup.shortest = kAnyLengthAgain;
-  }
-  return lookups;
 }
 
 // The last goes first, so those that are left decide as before, or leave a packet to the rules that follow.
@@ -216,22 +200,25 @@ bool is_running(RouterId router) {
 
 // Another router on the host may have the same selector, and then shares all but their own tables. The
 // later one's bypass cannot go before the main table, so it is left out.
-void keep_lookups(const Selector& selector, std::vector<Lookup> found, std::vector<Lookup> wanted,
-                  RouterId router, const std::function<bool(RouterId)>& is_respected) {
+// Returns whether it has added any.
+bool keep_lookups(const Selector& selector, std::vector<Lookup> found, std::vector<Lookup> wanted,
+                  bool is_overtaken, RouterId router, const std::function<bool(RouterId)>& is_respected) {
   const auto is_own = [router](const Lookup& lookup) { return is_table_of(router, lookup.table); };
-  const bool is_shared = std::ranges::any_of(found, [&](const Lookup& lookup) {
-    return !is_own(lookup) && router_of(lookup) != RouterId::kNone && is_respected(router_of(lookup));
-  });
+  const auto is_anothers = [&](const Lookup& lookup) { return !is_own(lookup) && router_of(lookup) != RouterId::kNone; };
+  const bool is_shared = std::ranges::any_of(
+      found, [&](const Lookup& lookup) { return is_anothers(lookup) && is_respected(router_of(lookup)); });
   if (is_shared && !is_own(found.front())) std::erase(wanted, Lookup{inward_bypass_of(router)});
-  if (wanted.empty() ? std::ranges::none_of(found, is_own)
-                     : found == wanted || (is_shared && holds_in_order(found, wanted)))
-    return;
+  if (wanted.empty() ? std::ranges::none_of(found, is_own) && std::ranges::any_of(found, is_anothers)
+      : is_shared    ? holds_in_order(found, wanted)
+                     : found == wanted && !is_overtaken)
+    return false;
   for (const Lookup& lookup : wanted) {
     if (!is_shared || is_own(lookup) || std::ranges::count(found, lookup) == 0)
       change_rule(RTM_NEWRULE, selector, lookup);
   }
   if (is_shared) std::erase_if(found, std::not_fn(is_own));
   remove_rules(selector, std::move(found));
+  return !wanted.empty();
 }
 
 // With `takes_over`, the rules of a router that is not running give way where this one wants their selector.
@@ -241,15 +228,23 @@ void keep_rules(Rules wanted, RouterId router, bool takes_over) {
     if (!running.contains(other)) running[other] = !takes_over || is_running(other);
     return running[other];
   };
-  Rules found = routers_rules();
+  auto [found, overtaken] = routers_rules();
   for (const auto& [selector, lookups] : found) wanted.try_emplace(selector);
-  for (const auto& [selector, lookups] : wanted)
-    keep_lookups(selector, found[selector], with_repeats_marked(lookups), router, is_respected);
+  for (const auto& [selector, lookups] : wanted) {
+    if (keep_lookups(selector, found[selector], lookups, overtaken.contains(selector), router, is_respected))
+      overtaken.insert({selector.family, Selector::Turn::kTheRest, ""});
+  }
 }
 
-void set_group(int device, std::uint32_t group) {
-  Request request(RTM_SETLINK, NLM_F_ACK, ifinfomsg{.ifi_index = device});
+// A change of the address or of the flag makes Linux forget the gateways, so neither is set needlessly.
+void prepare_tap(const KernelInterface& device, std::uint32_t group) {
+  constexpr EthernetAddress kAddress = ethernet_address_naming(RouterId::kNone);
+  const bool has_address = std::ranges::equal(device.hardware_address, kAddress);
+  if (has_address && device.group == group && !device.uses_arp) return;
+  Request request(RTM_SETLINK, NLM_F_ACK,
+                  ifinfomsg{.ifi_index = device.index, .ifi_flags = IFF_NOARP, .ifi_change = IFF_NOARP});
   require(nla_put_u32(request.message(), IFLA_GROUP, group));
+  if (!has_address) require(nla_put(request.message(), IFLA_ADDRESS, kAddress.size(), kAddress.data()));
   carry_out(request);
 }
 
@@ -295,92 +290,85 @@ std::set<IpPrefix> destinations_for(const CaptureSettings& settings, bool has_ip
   return prefixes;
 }
 
-bool has_fence(const KernelSettings& tables) { return tables.install_table && tables.follow_table; }
-
-// Linux ties a rule to an alternative name only as the rule is added, and never to the interface's next life.
-void use_own_names(std::vector<std::string>& circuits) {
-  if (circuits.empty()) return;
-  const std::map<std::string, std::string> names = names_by_altname();
-  for (std::string& circuit : circuits) {
-    if (const auto found = names.find(circuit); found != names.end()) circuit = found->second;
-  }
-}
-
 }  // namespace
 
-Capture::Capture(RouterId router, CaptureSettings settings, KernelSettings tables)
-    : router_(router), settings_(std::move(settings)), tables_(tables), has_work_(true) {
-  if (!has_fence(tables)) return;
-  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6})
-    lengths_.try_emplace(family, fence_table_of(router), family);
-}
+Capture::Capture(RouterId router, CaptureSettings settings, KernelSettings tables,
+                 std::optional<std::uint32_t> advertise_table)
+    : router_(router),
+      settings_(std::move(settings)),
+      tables_(tables),
+      advertise_table_(advertise_table),
+      has_work_(true) {}
 
 void Capture::end() const {
   if (is_beside_igp()) keep_rules({}, router_, false);
 }
 
 void Capture::remove_stray_routes(int device) const {
-  std::set<int> earlier_devices;
-  remove_routers_routes(capture_table_of(router_), [&](std::uint32_t /*table*/, const KernelRoute& route) {
-    const int interface = route.next_hops.front().interface;
-    if (interface != device) earlier_devices.insert(interface);
-    return interface != device;
-  });
-  remove_routers_routes(0, [&](std::uint32_t table, const KernelRoute& route) {
-    if (table == own_exits_table_of(router_) || table == own_hops_table_of(router_))
-      return !tables_.follow_table;
-    if (table == fence_table_of(router_)) return !has_fence(tables_);
-    if (earlier_devices.contains(route.next_hops.front().interface))
-      return table == tables_.install_table || table == held_table_of(router_);
-    return route.next_hops.front().interface == device && !is_table_of(router_, table) &&
-           table != tables_.install_table;
-  });
+  remove_routes(routers_routes(0, [&](const FoundRoute& found) {
+    const bool is_by_device = found.route.interface == device;
+    if (is_table_of(router_, found.table))
+      return tables_.is_border() || (found.table == capture_table_of(router_) && !is_by_device);
+    return found.table != tables_.install_table && (is_by_device || found.route == WrittenRoute{kFenceMetric});
+  }));
+}
+
+// Linux ties a rule to an alternative name only as the rule is added, and never to the interface's next life.
+// A packet that arrives on the port of a bridge or bond, or in a VRF, is routed as its master's.
+void Capture::look_at_circuits(std::vector<std::string>& circuits) {
+  if (circuits.empty()) return;
+  const std::map<std::string, NamedInterface> interfaces = interfaces_by_name();
+  for (std::string& circuit : circuits) {
+    const auto found = interfaces.find(circuit);
+    if (found == interfaces.end()) {
+      warnings_.insert("the circuit " + circuit + " does not exist, so nothing is captured on it yet");
+      continue;
+    }
+    if (found->second.has_master)
+      warnings_.insert("the circuit " + circuit +
+                            " is in a bridge, bond or VRF, which routes its packets; capture that instead");
+    circuit = found->second.own_name;
+  }
 }
 
 void Capture::keep(int device) {
   if (!has_work_) return;
   const std::optional<KernelInterface> interface = kernel_interface(device);
   if (!interface || !interface->is_tun) return;  // It is in another namespace.
+  const bool is_border = tables_.is_border();
+  const std::uint32_t own_table = capture_table_of(router_);
+  warnings_.clear();
+  if (is_border) {
+    prepare_tap(*interface, own_table);
+    const LinkdownSettings linkdown = kernel_linkdown_settings();
+    if (linkdown.passes_over(IpFamily::kV4, device) || linkdown.passes_over(IpFamily::kV6, device))
+      warnings_.insert("turn ignore_routes_with_linkdown off for `all` and for " + interface->name +
+                       ", or packets take shorter routes while the router is away");
+  }
   CaptureSettings wanted = settings_;
-  use_own_names(wanted.circuits);
+  look_at_circuits(wanted.circuits);
   if (wanted.device_addresses)
     std::ranges::copy_if(kernel_addresses(device), std::back_inserter(wanted.host_addresses), is_routable);
   const std::set<IpPrefix> destinations = destinations_for(wanted, interface->has_ipv6);
-  if (!is_beside_igp()) keep_routes(destinations, capture_table_of(router_), device);
-  std::map<IpFamily, TableLengths::Lengths> lengths;
-  for (auto& [family, table] : lengths_) lengths[family] = table.read_on();
+  if (!tables_.install_table) keep_routes(destinations, own_table, device);
   Rules rules;
-  for (Selector selector : selectors_for(wanted, destinations)) {
-    if (is_beside_igp() || selector.source) selector.marks = Marks::kUnmarked;
-    const TableLengths::Lengths& found = lengths[selector.family];
-    const unsigned shortest = found.empty() ? IpAddress{selector.family}.bits() : *found.begin();
-    rules[selector] = lookups_into_device(router_, tables_, shortest);
+  for (Selector selector : selectors_for(wanted, destinations, is_border)) {
+    selector.is_unmarked = is_beside_igp() || selector.source;
+    rules[selector] = is_border ? std::vector<Lookup>{{kMainTable}}
+                                : std::vector<Lookup>{{inward_bypass_of(router_)}, kHostsOwnNetworks, {own_table}};
   }
-  // The router may choose this host's own exit for what the host sends, so the host must take that back.
-  has_lifted_source_check_ = accept_own_sources(*interface, tables_.follow_table.has_value());
-  const bool spares_links = tables_.install_table == kMainTable && settings_.is_on();
-  if ((spares_links || tables_.follow_table) && interface->group != capture_table_of(router_))
-    set_group(device, capture_table_of(router_));
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
-    if (spares_links && (family == IpFamily::kV4 || interface->has_ipv6))
-      rules[{.family = family, .marks = Marks::kMarked}] = lookups_for_links(router_);
+    if (is_border && (family == IpFamily::kV4 || interface->has_ipv6))
+      add_borders_rules(family, *interface, own_table, advertise_table_, rules);
   }
-  if (const auto followed = tables_.follow_table) {
-    rules[{IpFamily::kV4, interface->name}] =
-        lookups_from_device(router_, *followed, has_reverse_path_filter());
-    if (interface->has_ipv6)
-      rules[{IpFamily::kV6, interface->name}] = lookups_from_device(router_, *followed, false);
-    // For RouteLookup. An answer from the second table shows that the first has no route.
-    for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
-      const std::uint8_t type = lookup_icmp_type(family);
-      if (family == IpFamily::kV4 || interface->has_ipv6)
-        rules[{.family = family, .icmp_types = {type, type}}] = {{*followed}, {capture_table_of(router_)}};
-    }
-  }
+  // The router may leave the host's own packet to the host's own exit, so the host must take that back.
+  const bool takes_own_back = is_border || (!is_beside_igp() && !wanted.circuits.empty());
+  const bool needs_guard = accept_own_sources(*interface, takes_own_back);
+  own_sources_ = {takes_own_back ? hosts_addresses() : std::vector<IpPrefix>{}, needs_guard};
   keep_rules(std::move(rules), router_, is_first_look_);
   is_first_look_ = false;
   // Network managers remove rules that are not theirs.
-  has_work_ = settings_.is_on() || tables_.follow_table;
+  has_work_ = settings_.is_on();
 }
 
 }  // namespace plantain

@@ -59,15 +59,19 @@ void FirstHops::keep(std::map<int, IpAddress> gateways) {
           "cannot add the tunnels' routing rule, which needs CAP_NET_ADMIN: {}", nl_geterror(result)));
   }
   has_rule_ = true;
-  remove_routers_routes(kTable, [&](std::uint32_t /*table*/, const KernelRoute& route) {
-    const auto wanted = gateways.find(route.next_hops.front().interface);
-    if (wanted == gateways.end() || wanted->second != route.next_hops.front().gateway) return true;
+  // The rule for the table `local` may come after these, and a lease is renewed from one of the ports. No
+  // listing shows a route for loopback addresses.
+  const FoundRoute loopback{kTable, {{IpFamily::kV4, {127}}, 8}, {.is_throw = true}};
+  gateways.empty() ? remove_routes({loopback}) : try_to_add_route(kTable, loopback.prefix, loopback.route);
+  remove_routes(routers_routes(kTable, [&](const FoundRoute& found) {
+    const auto wanted = gateways.find(found.route.interface);
+    if (wanted == gateways.end() || wanted->second != found.route.gateway) return true;
     gateways.erase(wanted);
     return false;
-  });
+  }));
   // Linux refuses one whose interface is down, and then no tunnel needs it.
   for (const auto& [interface, gateway] : gateways)
-    try_to_add_route(kTable, {}, {static_cast<std::uint32_t>(interface), {{interface, gateway}}});
+    try_to_add_route(kTable, {}, {static_cast<std::uint32_t>(interface), interface, gateway});
 }
 
 }  // namespace plantain

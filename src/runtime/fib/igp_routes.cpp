@@ -13,10 +13,8 @@ constexpr Duration kThrowsLinger = 60s;
 IgpRoutes::IgpRoutes(RouterId router, int device, const RouteWriter& installed)
     : device_(device),
       installed_(installed),
-      main_(
-          kMainTable, [](std::optional<TableCopy::Via> /*lost*/) {}, TableExits::BySource::kFollowed),
+      main_(kMainTable),
       bypass_(inward_bypass_of(router), main_, kThrowsLinger) {
-  main_.keep_lost_routes();
   remove_routers_routes_by(device, inward_bypass_of(router));
 }
 
@@ -29,7 +27,7 @@ void IgpRoutes::place(const IpPrefix& prefix) {
       (in_main.exits != nullptr && prefix.address.family == IpFamily::kV6 && prefix.length > 0);
   const bool is_bypassed =
       is_in_the_way && !unread_.contains(prefix.address.family) && installed_.has(prefix);
-  bypass_.set(prefix, is_bypassed ? std::optional(WrittenRoute{1, {{device_}}}) : std::nullopt);
+  bypass_.set(prefix, is_bypassed ? std::optional(WrittenRoute{1, device_}) : std::nullopt);
 }
 
 bool IgpRoutes::has_route(const IpPrefix& prefix) {

@@ -2,6 +2,7 @@
 // rule compares two tables' prefixes, so it throws each of those.
 #pragma once
 
+#include "runtime/fib/route_writer.hpp"
 #include "runtime/fib/table_exits.hpp"
 
 namespace plantain {

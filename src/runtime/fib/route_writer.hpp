@@ -15,34 +15,30 @@ namespace plantain {
 
 struct WrittenRoute {
   std::uint32_t metric = 0;
-  KernelRoute::NextHops next_hops;  // Only their interfaces, gateways and weights count.
-  bool is_throw = false;            // A route with no next hop otherwise refuses its packets as unreachable.
+  int interface = 0;
+  IpAddress gateway;      // 0.0.0.0 for none.
+  bool is_throw = false;  // A route with no interface otherwise refuses its packets as unreachable.
 
   bool operator==(const WrittenRoute&) const = default;
 };
 
-// The packets that a route is for. Only IPv6 can select by source.
-struct RouteKey {
-  RouteKey() = default;
-  RouteKey(const IpPrefix& to, const IpPrefix& from = {})
-      : prefix(to), sources(from) {}  // NOLINT(*-explicit-*)
-
-  IpPrefix prefix;
-  IpPrefix sources;  // With a length of 0, all.
-
-  auto operator<=>(const RouteKey&) const = default;
-};
+// Of the unreachable routes that stand in for an absent border's single addresses. It sets them apart from
+// those of another program with the same protocol number, and gives them a distance of 253 in FRR.
+inline constexpr std::uint32_t kFenceMetric = 253U << 24 | 112;
 
 class RouteWriter {
  public:
-  // Given a device, routes by any other interface are another router's, and a route whose gateway Linux
-  // refuses goes in without one.
+  // Given a device, routes by any other interface are somebody else's.
   explicit RouteWriter(std::uint32_t table, int device = 0);
   RouteWriter(const RouteWriter&) = delete;
   // Removes its routes.
   ~RouteWriter();
 
-  void set(const RouteKey& key, std::optional<WrittenRoute> route);
+  // Where another program holds a route's metric, the route takes the next that is free.
+  void share_table() { is_shared_ = true; }
+  void set(const IpPrefix& prefix, std::optional<WrittenRoute> route);
+  // For one that is in the table already.
+  void adopt(const IpPrefix& prefix, const WrittenRoute& route) { entries_[prefix] = {route, route.metric}; }
   // Writes the prefix's route once more, if it has one.
   void put_back(const IpPrefix& prefix);
   // Removes the routes of `first`, then as many others as it can in that time, and abandons the rest.
@@ -53,8 +49,6 @@ class RouteWriter {
     refused_ = 0;
   }
   bool has(const IpPrefix& prefix) const { return entries_.contains(prefix); }
-  // Of its routes for exactly this prefix.
-  std::vector<IpPrefix> sources_of(const IpPrefix& prefix) const;
   // Those that it has of the prefix and all inside it.
   std::vector<IpPrefix> prefixes_within(const IpPrefix& outer) const;
   // One step of the check, if one is due. Returns when the next is. Throws std::runtime_error.
@@ -69,22 +63,25 @@ class RouteWriter {
  private:
   struct Entry {
     WrittenRoute route;
+    std::uint32_t wanted_metric = 0;
     std::uint32_t seen_in = 0;  // The number of a check.
     bool is_refused = false;
   };
 
-  void remove(const RouteKey& key, WrittenRoute route);
-  int add(const RouteKey& key, WrittenRoute& route);
-  void note_result(const RouteKey& key, Entry& entry, int result);
+  void remove(const IpPrefix& prefix, const WrittenRoute& route);
+  int add(const IpPrefix& prefix, const WrittenRoute& route);
+  int add_at_free_metric(const IpPrefix& prefix, WrittenRoute& route);
+  void note_result(const IpPrefix& prefix, Entry& entry, int result);
   void read_batch(RouteDump& dump);
-  void check(const RouteKey& key, const WrittenRoute& found);
-  void put_back_some(const RouteKey& first);
+  void check(const IpPrefix& prefix, const WrittenRoute& found);
+  void put_back_some(const IpPrefix& first);
 
   const std::uint32_t table_;
   const int device_;
   const std::shared_ptr<nl_sock> socket_;
-  absl::btree_map<RouteKey, Entry> entries_;
+  absl::btree_map<IpPrefix, Entry> entries_;
   std::size_t refused_ = 0;
+  bool is_shared_ = false;
   bool has_put_back_ = false;
 
   std::uint32_t checks_ = 0;
@@ -92,18 +89,23 @@ class RouteWriter {
   Duration effort_{};
   std::vector<IpFamily> unread_;
   std::optional<RouteDump> dump_;
-  std::optional<RouteKey> put_back_from_;
+  std::optional<IpPrefix> put_back_from_;
 };
 
 // With the routers' protocol. It does nothing if Linux refuses.
 void try_to_add_route(std::uint32_t table, const IpPrefix& prefix, const WrittenRoute& route);
-// The routes with the routers' protocol that are picked, from one table or, with 0, from all. A route that
-// has no next hop is shown with one by interface 0. It asks `is_called_off` before each few.
-// A `type` of 0 stands for all.
-void remove_routers_routes(std::uint32_t from,
-                           const std::function<bool(std::uint32_t table, const KernelRoute&)>& is_picked,
-                           const std::function<bool()>& is_called_off = nullptr, std::uint8_t type = 0);
-// The same for those by a device, which Linux picks out quickly among many throws.
+struct FoundRoute {
+  std::uint32_t table = 0;
+  IpPrefix prefix;
+  WrittenRoute route;
+};
+using RouteTest = std::function<bool(const FoundRoute&)>;
+// The routes with the routers' protocol that are picked, from one table or, with 0, from all. A `type` of 0
+// stands for all.
+std::vector<FoundRoute> routers_routes(std::uint32_t from, const RouteTest& is_picked, std::uint8_t type = 0);
+// It asks `is_called_off` before each few.
+void remove_routes(const std::vector<FoundRoute>& routes, const std::function<bool()>& is_called_off = nullptr);
+// Those by a device, which Linux picks out quickly among many throws.
 void remove_routers_routes_by(int device, std::uint32_t from,
                               const std::function<bool()>& is_called_off = nullptr);
 

@@ -34,7 +34,7 @@ const DumpPosition kFirst = DumpPosition::start_of(IpFamily::kV4);
 const DumpPosition kLast = DumpPosition::end_of(IpFamily::kV6);
 
 template <typename Condition>
-void remove_routes(KernelRoutes& routes, Condition condition) {
+void erase_routes(KernelRoutes& routes, Condition condition) {
   routes.erase(std::remove_if(routes.begin(), routes.end(), condition), routes.end());
 }
 
@@ -98,14 +98,6 @@ std::vector<DumpPosition> TableCopy::update() {
     were_read_[i] |=
         has_all_notices_ && std::ssize(touched_) <= kTouchedPerUpdate && !readers_[i].is_due(now_);
   return take_touched();
-}
-
-// Notices that still wait may be older or newer. Either way they leave it right, and the reading checks it.
-void TableCopy::add_unread(const RouteMessage& found) {
-  const DumpPosition position = DumpPosition::of(found);
-  if (!never_read(position.address.family).has_any(position, position)) return;
-  edit(position,
-       [&](KernelRoutes& routes) { apply_notice({.prefix = found.prefix, .routes = found.routes}, routes); });
 }
 
 void TableCopy::note(const RouteMessage& notice) {
@@ -181,7 +173,7 @@ void TableCopy::lose_interface(int index, bool is_gone) {
     reader_for(position.address.family).suspect();
     edit(position, [&](KernelRoutes& routes) {
       const KernelRoutes all = routes;
-      remove_routes(routes, [&](const KernelRoute& route) {
+      erase_routes(routes, [&](const KernelRoute& route) {
         const auto keeps_it = [&](const KernelRoute& other) {
           return (other.is_same_as(route) || other.is_sibling_of(route)) &&
                  std::ranges::any_of(other.next_hops, is_up);
@@ -235,7 +227,7 @@ void TableCopy::lose_object(std::uint32_t id) {
   for (const DumpPosition& position : users_of(-Via{id})) {
     reader_for(position.address.family).doubt();
     edit(position, [&](KernelRoutes& routes) {
-      remove_routes(routes, [&](const KernelRoute& route) { return route.object == id; });
+      erase_routes(routes, [&](const KernelRoute& route) { return route.object == id; });
     });
   }
 }
@@ -493,15 +485,6 @@ bool TableCopy::has_users(Via via, std::size_t count) const {
   return true;
 }
 
-// Only the few that share an end with the prefix can lie among those inside it and be shorter.
-bool TableCopy::has_user_within(Via via, const IpPrefix& prefix) const {
-  for (auto user = users_.lower_bound({via, {prefix.address, INT16_MIN}});
-       user != users_.end() && user->first == via && prefix.contains(user->second.address); ++user) {
-    if (user->second.prefix().length >= prefix.length) return true;
-  }
-  return false;
-}
-
 bool TableCopy::is_working(Via via) const {
   if (via < 0) {
     const auto object = objects_.find(-via);
@@ -523,8 +506,7 @@ KernelRoute::NextHops TableCopy::next_hops_of(const KernelRoute& route, IpFamily
     hops.push_back({.interface = object.interface,
                     .gateway = object.gateway,
                     .extra_weight = extra_weight,
-                    .has_ipv6_gateway = object.is_ipv6 && family == IpFamily::kV4,
-                    .encapsulation = object.encapsulation});
+                    .has_ipv6_gateway = object.is_ipv6 && family == IpFamily::kV4});
   };
   if (const auto object = objects_.find(route.object); object != objects_.end()) {
     add(object->second, 0);

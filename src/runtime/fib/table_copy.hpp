@@ -28,17 +28,12 @@ class TableCopy {
   // Routes into this interface lead back to the router, so they deliver nothing.
   void set_own_device(int index);
 
-  void make_room_for_notices(int bytes) { notices_.make_room(bytes); }
-
   // Readable when update() has something to do. It also needs calling every few tens of milliseconds.
   int descriptor() const { return notices_.descriptor(); }
   // Then update() should be called again at once.
   bool is_reading() const;
   // The updates so far amount to all its routes of that family, as far as Linux would list it.
   bool has_been_read(IpFamily family) const;
-  // The updates so far have every route but those in never_read().
-  bool has_told_all() const { return has_all_notices_ && touched_.empty(); }
-  const DumpGaps& never_read(IpFamily family) const { return readers_[family == IpFamily::kV6].never_read(); }
   // Asks about the carriers whose notices may come late, if that is due.
   void poll_carriers();
   // Returns the places whose routes, or their outcomes, may have changed.
@@ -46,8 +41,6 @@ class TableCopy {
   // Adds the places of its routes to those.
   void touch_users_of(Via via);
   void touch_ipv6_routes();
-  // Takes a route that has just been found otherwise, if the reading has yet to reach its prefix.
-  void add_unread(const RouteMessage& found);
 
   const KernelRoutes* routes_at(const DumpPosition& position) const;
   Outcome outcome_of(const KernelRoute::NextHop& hop, IpFamily family) const;
@@ -55,7 +48,6 @@ class TableCopy {
   // Its own, or its object's.
   KernelRoute::NextHops next_hops_of(const KernelRoute& route, IpFamily family) const;
   bool has_users(Via via, std::size_t count) const;
-  bool has_user_within(Via via, const IpPrefix& prefix) const;
   bool is_working(Via via) const;
 
  private:

@@ -65,16 +65,6 @@ bool DumpGaps::has_any(const DumpPosition& first, const DumpPosition& last) cons
   return gap != gaps_.end() && gap->from <= last;
 }
 
-// Packets wait for this, so it stops at the first prefix with no gap inside.
-bool DumpGaps::may_hide(const IpAddress& address, unsigned length) const {
-  for (; length <= address.bits(); ++length) {
-    const IpPrefix prefix{address.masked(length), std::uint8_t(length)};
-    if (!has_any({prefix.address, INT16_MIN}, {last_address_of(prefix), INT16_MAX})) return false;
-    if (const DumpPosition place = DumpPosition::of(prefix); has_any(place, place)) return true;
-  }
-  return false;
-}
-
 void TableReader::doubt() {
   gaps_ = DumpGaps(family_);
   is_doubt_new_ = true;
@@ -159,15 +149,11 @@ TableReader::Findings TableReader::take_batch(Pass& pass) {
   std::rotate(pass.notices.begin(), pass.notices.begin() + 1, pass.notices.end());
   pass.notices.back().clear();
 
-  const auto settle = [this](const DumpStretch& stretch) {
-    gaps_.close(stretch);
-    never_read_.close(stretch);
-  };
   DumpStretch sure = findings.stretch;
   for (const auto& [position, routes] : findings.unsure) {
-    if (sure.contains(position)) settle({std::exchange(sure.from, position.next()), position});
+    if (sure.contains(position)) gaps_.close({std::exchange(sure.from, position.next()), position});
   }
-  settle(sure);
+  gaps_.close(sure);
   if (batch.is_last || gaps_.empty() ||
       (pass.reached && !gaps_.has_any(*pass.reached, DumpPosition::end_of(family_))))
     pass_.reset();

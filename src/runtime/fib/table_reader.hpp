@@ -47,8 +47,6 @@ class DumpGaps {
   bool empty() const { return gaps_.empty(); }
   // Both ends are included.
   bool has_any(const DumpPosition& first, const DumpPosition& last) const;
-  // Whether they have the place of a prefix that holds the address and is at least that long.
-  bool may_hide(const IpAddress& address, unsigned length) const;
 
  private:
   std::vector<DumpStretch> gaps_;  // In order.
@@ -79,7 +77,6 @@ class TableReader {
   // One step. Every notice that was sent before the last step ended must have been noted.
   Findings read();
 
-  const DumpGaps& never_read() const { return never_read_; }
   Instant last_read() const { return last_read_; }
   // The CPU time spent on the last doubt.
   Duration effort() const { return effort_; }
@@ -103,7 +100,6 @@ class TableReader {
   std::uint32_t table_;
   IpFamily family_;
   DumpGaps gaps_{family_};
-  DumpGaps never_read_{family_};
   std::optional<Pass> pass_;
   bool is_suspected_ = false;
   // Since the last step.

@@ -23,30 +23,35 @@ void set_ipv4_option(int interface, int option, int value) {
 
 }  // namespace
 
-std::map<std::string, std::string> names_by_altname() {
-  std::map<std::string, std::string> names;
+std::map<std::string, NamedInterface> interfaces_by_name() {
+  std::map<std::string, NamedInterface> names;
   Request request(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{});
   require(nla_put_u32(request.message(), IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS));
   request.run([&](const nlmsghdr& message) {
+    const Attributes attributes(message, sizeof(ifinfomsg));
+    const NamedInterface interface{attributes.text(IFLA_IFNAME), attributes.word(IFLA_MASTER) != 0};
+    names[interface.own_name] = interface;
     const nlattr* const list = nla_find(nlmsg_attrdata(&message, sizeof(ifinfomsg)),
                                         nlmsg_attrlen(&message, sizeof(ifinfomsg)), IFLA_PROP_LIST);
     if (list == nullptr) return;
-    const std::string name = Attributes(message, sizeof(ifinfomsg)).text(IFLA_IFNAME);
     int left = nla_len(list);
     for (auto* each = static_cast<nlattr*>(nla_data(list)); nla_ok(each, left) != 0;
          each = nla_next(each, &left)) {
-      if (nla_type(each) == IFLA_ALT_IFNAME) names[nla_get_string(each)] = name;
+      if (nla_type(each) == IFLA_ALT_IFNAME) names[nla_get_string(each)] = interface;
     }
   });
   return names;
 }
 
-std::vector<IpPrefix> hosts_ipv4_addresses() {
+std::vector<IpPrefix> hosts_addresses() {
   std::vector<IpPrefix> addresses;
-  Request(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{.ifa_family = AF_INET}).run([&](const nlmsghdr& message) {
-    const IpAddress address = Attributes(message, sizeof(ifaddrmsg)).address(IFA_LOCAL, IpFamily::kV4);
-    addresses.push_back({address, static_cast<std::uint8_t>(address.bits())});
-  });
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    RouteDump dump(RT_TABLE_LOCAL, family, RouteDump::kLongestBatch, 0, RTN_LOCAL);
+    for (RouteDump::Batch batch; !batch.is_last;) {
+      batch = dump.next();
+      for (const RouteMessage& entry : batch.entries) addresses.push_back(entry.prefix);
+    }
+  }
   return addresses;
 }
 

@@ -8,10 +8,15 @@
 
 namespace plantain {
 
-// Each interface's own name, by its alternative ones.
-std::map<std::string, std::string> names_by_altname();
+struct NamedInterface {
+  std::string own_name;
+  bool has_master = false;
+};
+// By their own names and their alternative ones.
+std::map<std::string, NamedInterface> interfaces_by_name();
 
-std::vector<IpPrefix> hosts_ipv4_addresses();
+// Those of the table `local`, and so none of a VRF's.
+std::vector<IpPrefix> hosts_addresses();
 // Has the host take IPv4 packets from those on this interface (accept_local), or ends that. An operator's own
 // setting stays. Returns whether it takes them only for the router's sake.
 bool accept_own_sources(const KernelInterface& interface, bool is_wanted);

@@ -10,14 +10,6 @@
 
 namespace plantain {
 
-// A next hop's `encap`, as Linux lists it.
-struct Encapsulation {
-  std::uint16_t type = 0;
-  Bytes attributes;
-
-  bool operator==(const Encapsulation&) const = default;
-};
-
 // An IPv6 route has one next hop, as in the kernel: what is listed as one with several is a route for each.
 struct KernelRoute {
   struct NextHop {
@@ -28,7 +20,6 @@ struct KernelRoute {
     bool is_revived : 1 = false;        // IPv4 only. Linux has missed that its interface has no carrier.
     bool has_ipv6_gateway : 1 = false;  // Though the route is IPv4.
     bool is_linkdown : 1 = false;       // IPv6 only. It tells something only while the interface is dormant.
-    Boxed<Encapsulation> encapsulation;
 
     bool operator==(const NextHop&) const = default;
   };

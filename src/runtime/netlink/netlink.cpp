@@ -58,6 +58,7 @@ KernelInterface parse_interface(const nlmsghdr& message) {
   const ByteView counts = attributes.bytes(IFLA_STATS64);
   std::copy_n(counts.begin(), std::min(counts.size(), sizeof stats), reinterpret_cast<std::uint8_t*>(&stats));
   const unsigned flags = message.nlmsg_type == RTM_DELLINK ? 0 : header.ifi_flags;
+  const ByteView address = attributes.bytes(IFLA_ADDRESS);
   const bool has_carrier = (flags & IFF_LOWER_UP) != 0;
   const bool rests_on_one_here =
       attributes[IFLA_LINK_NETNSID] == nullptr && info.text(IFLA_INFO_KIND) != "veth";
@@ -72,7 +73,10 @@ KernelInterface parse_interface(const nlmsghdr& message) {
           .lower = rests_on_one_here ? int(attributes.word(IFLA_LINK)) : 0,
           .master = int(attributes.word(IFLA_MASTER)),
           .group = attributes.word(IFLA_GROUP),
-          .is_tun = is_tun_or_tap && details.byte(IFLA_TUN_TYPE) == IFF_TUN,
+          .is_tun = is_tun_or_tap,
+          .is_tap = is_tun_or_tap && details.byte(IFLA_TUN_TYPE) == IFF_TAP,
+          .uses_arp = (flags & IFF_NOARP) == 0,
+          .hardware_address = {address.begin(), address.end()},
           .is_multi_queue = is_tun_or_tap && details.byte(IFLA_TUN_MULTI_QUEUE) != 0,
           .has_open_queues = is_tun_or_tap && details.word(IFLA_TUN_NUM_QUEUES) != 0,
           .dropped_sends = stats.tx_dropped,
@@ -81,20 +85,6 @@ KernelInterface parse_interface(const nlmsghdr& message) {
 
 void add_to_identity(KernelRoute& route, ByteView bytes) {
   route.identity = XXH3_64bits_withSeed(bytes.data(), bytes.size(), route.identity);
-}
-
-IpAddress gateway_in(const Attributes& attributes, IpFamily family) {
-  if (attributes[RTA_GATEWAY] != nullptr) return attributes.address(RTA_GATEWAY, family);
-  const ByteView via = attributes.bytes(RTA_VIA);
-  IpAddress gateway{IpFamily::kV6};
-  if (via.size() != sizeof(rtvia) + gateway.bytes.size()) return {};
-  std::ranges::copy(via.subspan(sizeof(rtvia)), gateway.bytes.begin());
-  return gateway;
-}
-
-Boxed<Encapsulation> encapsulation_of(ByteView type, ByteView attributes) {
-  if (type.size() != sizeof(std::uint16_t)) return {};
-  return Boxed(Encapsulation{load<std::uint16_t>(type.data()), {attributes.begin(), attributes.end()}});
 }
 
 // `route` has all that its next hops share. Only a dump's word on a dead IPv4 hop is taken: an IPv6 hop lives
@@ -116,8 +106,7 @@ void add_next_hop(RouteMessage& message, const KernelRoute& route, const rtnexth
        .extra_weight = hop.rtnh_hops,
        .is_dead = v4 && is_dumped && (hop.rtnh_flags & RTNH_F_DEAD) != 0,
        .has_ipv6_gateway = attributes[RTA_VIA] != nullptr,
-       .is_linkdown = !v4 && (hop.rtnh_flags & RTNH_F_LINKDOWN) != 0,
-       .encapsulation = encapsulation_of(attributes.bytes(RTA_ENCAP_TYPE), attributes.bytes(RTA_ENCAP))});
+       .is_linkdown = !v4 && (hop.rtnh_flags & RTNH_F_LINKDOWN) != 0});
 }
 
 // But for its next hops.
@@ -286,14 +275,6 @@ int kernel_way_to(const Destination& destination) {
   return interface;
 }
 
-std::optional<RouteMessage> kernel_route_to(const Destination& destination) {
-  Request request = request_for_link(destination);
-  static_cast<rtmsg*>(nlmsg_data(nlmsg_hdr(request.message())))->rtm_flags |= RTM_F_FIB_MATCH;
-  std::optional<RouteMessage> route;
-  request.try_to_run([&](const nlmsghdr& message) { route = parse_route_message(message); });
-  return route;
-}
-
 bool kernel_routes_by_marks() {
   bool is_found = false;
   Request(RTM_GETRULE, NLM_F_DUMP, fib_rule_hdr{}).run([&](const nlmsghdr& message) {
@@ -308,8 +289,7 @@ NextHopObjects kernel_next_hop_objects() {
   objects.is_whole = Request(RTM_GETNEXTHOP, NLM_F_DUMP, nhmsg{}).run([&](const nlmsghdr& message) {
     const Attributes attributes(message, sizeof(nhmsg));
     NextHopObject object{int(attributes.word(NHA_OIF)), attributes[NHA_BLACKHOLE] != nullptr,
-                         header_of<nhmsg>(message).nh_family == AF_INET6,
-                         encapsulation_of(attributes.bytes(NHA_ENCAP_TYPE), attributes.bytes(NHA_ENCAP))};
+                         header_of<nhmsg>(message).nh_family == AF_INET6};
     if (attributes[NHA_GATEWAY] != nullptr)
       object.gateway = attributes.address(NHA_GATEWAY, object.is_ipv6 ? IpFamily::kV6 : IpFamily::kV4);
     const ByteView group = attributes.bytes(NHA_GROUP);
@@ -350,13 +330,14 @@ void await_kernel_changes() { kernel_interface("lo"); }
 
 // A batch is as long as the longest read that its socket has seen, so an acknowledgement is read first.
 RouteDump::RouteDump(std::uint32_t table, IpFamily family, std::size_t batch_bytes, std::uint8_t protocol,
-                     std::uint8_t type)
+                     std::uint8_t type, int interface)
     : family_(family), socket_(open_socket()), buffer_(batch_bytes) {
   require(nl_send_simple(socket_.get(), NLMSG_NOOP, NLM_F_ACK, nullptr, 0));
   receive();
   Request request(RTM_GETROUTE, NLM_F_DUMP,
                   rtmsg{.rtm_family = number_of(family), .rtm_protocol = protocol, .rtm_type = type});
   require(nla_put_u32(request.message(), RTA_TABLE, table));
+  if (interface != 0) require(nla_put_u32(request.message(), RTA_OIF, interface));
   require(nl_send_auto(socket_.get(), request.message()));
 }
 
@@ -383,41 +364,6 @@ RouteDump::Batch RouteDump::next() {
   return batch;
 }
 
-std::vector<RouteMessage> kernel_discarding_routes(std::uint32_t table, IpFamily family) {
-  std::vector<RouteMessage> routes;
-  for (const std::uint8_t type : {RTN_BLACKHOLE, RTN_UNREACHABLE, RTN_PROHIBIT}) {
-    RouteDump dump(table, family, RouteDump::kLongestBatch, 0, type);
-    for (RouteDump::Batch batch; !batch.is_last;) {
-      batch = dump.next();
-      std::ranges::move(batch.entries, std::back_inserter(routes));
-    }
-  }
-  return routes;
-}
-
-RouteLookup::RouteLookup() : socket_(open_socket()) {}
-
-// The answer is read without libnl, which does not tell these errors apart.
-RouteLookup::Answer RouteLookup::find(const IpAddress& destination) const {
-  const bool v4 = destination.family == IpFamily::kV4;
-  Request request(RTM_GETROUTE, 0,
-                  rtmsg{.rtm_family = number_of(destination.family),
-                        .rtm_dst_len = std::uint8_t(destination.bits()),
-                        .rtm_flags = RTM_F_FIB_MATCH | (v4 ? RTM_F_LOOKUP_TABLE : 0U)});
-  request.put(RTA_DST, destination);
-  require(nla_put_u8(request.message(), RTA_IP_PROTO, v4 ? int{IPPROTO_ICMP} : int{IPPROTO_ICMPV6}));
-  require(nla_put_u16(request.message(), RTA_DPORT, htons(lookup_icmp_type(destination.family) << 8)));
-  require(nl_send_auto(socket_.get(), request.message()));
-  alignas(nlmsghdr) std::array<std::uint8_t, kAmpleRoom> buffer;
-  const int size = checked(
-      TEMP_FAILURE_RETRY(::recv(nl_socket_get_fd(socket_.get()), buffer.data(), buffer.size(), 0)), kFailure);
-  const auto* const message = reinterpret_cast<const nlmsghdr*>(buffer.data());
-  if (nlmsg_ok(message, size) == 0) return {};
-  if (message->nlmsg_type != NLMSG_ERROR) return {parse_route_message(*message)};
-  const int error = -header_of<int>(*message);
-  return {.is_discarded = error == EINVAL || error == EHOSTUNREACH || error == EACCES};
-}
-
 KernelNotices::KernelNotices(Topics topics) : socket_(open_socket()) {
   require(nl_socket_set_nonblocking(socket_.get()));
   require(nl_socket_add_membership(socket_.get(), RTNLGRP_LINK));
@@ -442,10 +388,6 @@ bool KernelNotices::read(const std::function<void(const KernelNotice&)>& visit) 
     if (result < 0) visit(LostNotices{});
   }
   return false;
-}
-
-void KernelNotices::make_room(int bytes) {
-  ::setsockopt(descriptor(), SOL_SOCKET, SO_RCVBUFFORCE, &bytes, sizeof bytes);
 }
 
 void KernelNotices::discard() {

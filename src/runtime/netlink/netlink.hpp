@@ -31,7 +31,10 @@ struct KernelInterface {
   int lower = 0;
   int master = 0;
   std::uint32_t group = 0;
-  bool is_tun = false;  // And not TAP.
+  bool is_tun = false;  // Or TAP.
+  bool is_tap = false;
+  bool uses_arp = false;
+  Bytes hardware_address;
   bool is_multi_queue = false;
   bool has_open_queues = false;  // Known only if it is multi-queue.
   std::uint64_t dropped_sends = 0;
@@ -44,7 +47,6 @@ struct NextHopObject {
   int interface = 0;
   bool is_black_hole = false;
   bool is_ipv6 = false;
-  Boxed<Encapsulation> encapsulation;
   IpAddress gateway;
   std::vector<std::pair<std::uint32_t, std::uint8_t>>
       members;  // Of a group: each one's id, and weight beyond 1.
@@ -78,8 +80,6 @@ std::optional<KernelInterface> kernel_interface(int index);
 std::vector<IpAddress> kernel_addresses(int interface);
 // The interface by which the host would send a link's datagram there, or 0.
 int kernel_way_to(const Destination& destination);
-// The route that it would take.
-std::optional<RouteMessage> kernel_route_to(const Destination& destination);
 // Whether a rule of the operator's routes by firewall marks, of which kernel_way_to() knows nothing.
 bool kernel_routes_by_marks();
 NextHopObjects kernel_next_hop_objects();
@@ -100,9 +100,9 @@ class RouteDump {
     bool is_last = false;
   };
 
-  // A table, protocol or type of 0 stands for all.
+  // A table, protocol, type or interface of 0 stands for all.
   RouteDump(std::uint32_t table, IpFamily family, std::size_t batch_bytes, std::uint8_t protocol = 0,
-            std::uint8_t type = 0);
+            std::uint8_t type = 0, int interface = 0);
   Batch next();
 
  private:
@@ -112,27 +112,6 @@ class RouteDump {
   std::shared_ptr<nl_sock> socket_;
   Bytes buffer_;
 };
-
-// Its blackhole, unreachable and prohibit routes. Linux picks them out much sooner than it lists all.
-std::vector<RouteMessage> kernel_discarding_routes(std::uint32_t table, IpFamily family);
-
-// Asks how the host would route an ICMP message of lookup_icmp_type(), for which Capture keeps rules.
-class RouteLookup {
- public:
-  struct Answer {
-    std::optional<RouteMessage> route;
-    bool is_discarded = false;  // By a route, which Linux does not name.
-  };
-
-  RouteLookup();
-  Answer find(const IpAddress& destination) const;
-
- private:
-  std::shared_ptr<nl_sock> socket_;
-};
-
-// A look-up cannot name a table, but a rule can pick it out. These are reserved for experiments (RFC 4727).
-constexpr std::uint8_t lookup_icmp_type(IpFamily family) { return family == IpFamily::kV4 ? 253 : 200; }
 
 struct InterfaceNotice {
   KernelInterface interface;  // Down, if it has gone.
@@ -170,8 +149,6 @@ class KernelNotices {
   // Passes on those that wait, in order, up to a few thousand. True if none is left.
   bool read(const std::function<void(const KernelNotice&)>& visit);
   void discard();
-  // For more than the host would allow, if the process has CAP_NET_ADMIN.
-  void make_room(int bytes);
 
  private:
   std::shared_ptr<nl_sock> socket_;

@@ -75,6 +75,15 @@ inline std::optional<IpFamily> family_of(std::uint8_t number) {
   return number == AF_INET ? IpFamily::kV4 : IpFamily::kV6;
 }
 
+inline IpAddress gateway_in(const Attributes& attributes, IpFamily family) {
+  if (attributes[RTA_GATEWAY] != nullptr) return attributes.address(RTA_GATEWAY, family);
+  const ByteView via = attributes.bytes(RTA_VIA);
+  IpAddress gateway{IpFamily::kV6};
+  if (via.size() != sizeof(rtvia) + gateway.bytes.size()) return {};
+  std::ranges::copy(via.subspan(sizeof(rtvia)), gateway.bytes.begin());
+  return gateway;
+}
+
 inline std::shared_ptr<nl_sock> open_socket(int protocol = NETLINK_ROUTE) {
   std::shared_ptr<nl_sock> socket(nl_socket_alloc(), nl_socket_free);
   if (!socket) throw std::bad_alloc();

@@ -104,28 +104,28 @@ struct Layout {
   std::int32_t size, tos_shift, protocol, addresses;  // The addresses end the header.
 };
 
-Code read_header(const Layout& layout) {
-  Code code = joined({pass_if_shorter(layout.size), read_packet(BPF_B, layout.protocol),
+Code read_header(const Layout& layout, std::int32_t start) {
+  Code code = joined({pass_if_shorter(start + layout.size), read_packet(BPF_B, start + layout.protocol),
                       if_equal(kValue, IPPROTO_TCP, with_number(BPF_MOV, kKind, Minorities::kTcp)),
-                      read_packet(BPF_H, 0), with_number(BPF_RSH, kValue, layout.tos_shift),
+                      read_packet(BPF_H, start), with_number(BPF_RSH, kValue, layout.tos_shift),
                       with_number(BPF_AND, kValue, 0xfc)});
   for (int tos = 0; tos <= UINT8_MAX; tos += 4) {
     if (class_of(tos) == TrafficClass::kExpedited)
       code = joined({code, if_equal(kValue, tos, with_number(BPF_MOV, kKind, Minorities::kVoice))});
   }
   for (std::int32_t place = layout.addresses; place < layout.size; place += 4) {
-    code = joined({code, read_packet(BPF_W, place), with_register(BPF_XOR, kPair, kValue),
+    code = joined({code, read_packet(BPF_W, start + place), with_register(BPF_XOR, kPair, kValue),
                    with_number(BPF_MUL, kPair, 0x61C8'8647)});
   }
   return code;
 }
 
-Code find_kind_and_pair() {
-  const Code ipv6 = read_header({kIpv6HeaderSize, 4, 6, kIpv6SourceOffset});
-  const Code ipv4 = joined({read_header({kIpv4HeaderSize, 0, 9, kIpv4SourceOffset}),
+Code find_kind_and_pair(std::int32_t start) {
+  const Code ipv6 = read_header({kIpv6HeaderSize, 4, 6, kIpv6SourceOffset}, start);
+  const Code ipv4 = joined({read_header({kIpv4HeaderSize, 0, 9, kIpv4SourceOffset}, start),
                             {{BPF_JMP | BPF_JA, 0, 0, std::int16_t(ipv6.size()), 0}}});
   return joined({with_number(BPF_MOV, kKind, Minorities::kOther), with_number(BPF_MOV, kPair, 0),
-                 pass_if_shorter(1), read_packet(BPF_B, 0), with_number(BPF_RSH, kValue, 4),
+                 pass_if_shorter(start + 1), read_packet(BPF_B, start), with_number(BPF_RSH, kValue, 4),
                  if_equal(kValue, 4, ipv4), ipv6, with_number(BPF_RSH, kPair, 32 - kPairBits),
                  with_number(BPF_AND, kPair, (1 << kPairBits) - 1),
                  with_number(BPF_MUL, kPair, sizeof(std::uint64_t)), with_register(BPF_ADD, kPair, kQueue)});
@@ -154,7 +154,7 @@ Code if_below(std::int16_t limit, const Code& then) {
 
 // Each frame within the limit lets one of each other kind exceed it, and one of a light pair. So no flood
 // shuts anybody out, whatever its kind and however many its addresses.
-Code filter_with(const FileDescriptor& map) {
+Code filter_with(const FileDescriptor& map, std::int32_t ip_start) {
   const Code voice_earns = earn(offsetof(QueueMemory, voice_credit));
   const Code tcp_earns = earn(offsetof(QueueMemory, tcp_credit));
   const Code within_limit =
@@ -169,7 +169,7 @@ Code filter_with(const FileDescriptor& map) {
       joined({if_equal(kKind, Minorities::kVoice, pass_on_credit(offsetof(QueueMemory, voice_credit))),
               if_below(offsetof(QueueMemory, most_with_minorities), minorities),
               keep_bytes(with_number(BPF_MOV, kValue, 0))});
-  return joined({with_register(BPF_MOV, kPacket, kArgument), find_queue(map), find_kind_and_pair(),
+  return joined({with_register(BPF_MOV, kPacket, kArgument), find_queue(map), find_kind_and_pair(ip_start),
                  if_below(offsetof(QueueMemory, most_offered), within_limit), call(BPF_FUNC_ktime_get_ns),
                  read_shared(kArgument, offsetof(QueueMemory, limited_until)),
                  if_less(kValue, kArgument, beyond_limit), within_limit});
@@ -179,7 +179,7 @@ Code filter_with(const FileDescriptor& map) {
 
 struct FrameFilter::Shared : QueueMemory {};
 
-FrameFilter::FrameFilter(unsigned queues) {
+FrameFilter::FrameFilter(unsigned queues, std::int32_t ip_start) {
   const FileDescriptor map = make(BPF_MAP_CREATE, [&](bpf_attr& request) {
     request.map_type = BPF_MAP_TYPE_ARRAY;
     request.key_size = sizeof(std::uint32_t);
@@ -192,7 +192,7 @@ FrameFilter::FrameFilter(unsigned queues) {
       map ? ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, map.get(), 0) : MAP_FAILED;
   if (memory == MAP_FAILED) return;
   queues_.reset(static_cast<Shared*>(memory), [=](Shared*) { ::munmap(memory, size); });
-  program_ = load_program(filter_with(map));
+  program_ = load_program(filter_with(map, ip_start));
 }
 
 std::optional<std::uint64_t> FrameFilter::offered_to(unsigned queue) const {

@@ -14,7 +14,7 @@ namespace plantain {
 
 class FrameFilter {
  public:
-  explicit FrameFilter(unsigned queues);
+  FrameFilter(unsigned queues, std::int32_t ip_start);
 
   // For TUNSETFILTEREBPF. None if the kernel has refused, and then nothing is counted or kept out.
   const FileDescriptor& program() const { return program_; }

@@ -37,10 +37,12 @@ void try_to_bring_up(ifreq request, int queue_length) {
 }
 
 // Empty if the error's own words will do.
-std::string cause_of(int error, const std::string& name, bool is_one_of_several) {
+std::string cause_of(int error, const std::string& name, DeviceKind kind, bool is_one_of_several) {
   const std::optional<KernelInterface> found = kernel_interface(name);
   if (!found) return error == EPERM ? ": making it needs CAP_NET_ADMIN" : "";
-  if (!found->is_tun) return ": that interface is not a TUN device (`ip tuntap add mode tun` makes one)";
+  if (kind == DeviceKind::kTap && !found->is_tap)
+    return ": install_table needs a TAP device; delete that interface, and run `ip tuntap add mode tap`";
+  if (kind == DeviceKind::kTun && (!found->is_tun || found->is_tap)) return ": that interface is not a TUN device (`ip tuntap add mode tun` makes one)";
   if (found->is_multi_queue != is_one_of_several) {
     return is_one_of_several ? ": it was made without multi_queue, which several workers need"
                              : ": it was made with multi_queue, which is only for several workers";
@@ -49,7 +51,7 @@ std::string cause_of(int error, const std::string& name, bool is_one_of_several)
   return error == EPERM ? ": it belongs to another user or group" : "";
 }
 
-FileDescriptor open_queue(const std::string& name, bool is_one_of_several, int queue_length) {
+FileDescriptor open_queue(const std::string& name, DeviceKind kind, bool is_one_of_several, int queue_length) {
   const std::string failure = "cannot open the TUN device " + name;
   if (name.empty() || name.size() >= IFNAMSIZ)
     throw std::system_error(ENAMETOOLONG, std::generic_category(), failure);
@@ -57,11 +59,11 @@ FileDescriptor open_queue(const std::string& name, bool is_one_of_several, int q
       checked(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), failure + ": /dev/net/tun"));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR | (is_one_of_several ? IFF_MULTI_QUEUE : 0);
+  request.ifr_flags = (kind == DeviceKind::kTap ? IFF_TAP : IFF_TUN) | IFF_NO_PI | IFF_VNET_HDR | (is_one_of_several ? IFF_MULTI_QUEUE : 0);
   if (::ioctl(queue.get(), TUNSETIFF, &request) < 0) {
     const int error = errno;
     throw std::system_error(error, std::generic_category(),
-                            failure + cause_of(error, name, is_one_of_several));
+                            failure + cause_of(error, name, kind, is_one_of_several));
   }
   // A device that outlived another program keeps that program's header size.
   const int header_size = sizeof(OffloadHeader);
@@ -85,8 +87,8 @@ bool cuts_frames_for_tunnels() {
   return ::uname(&system) == 0 && ::strverscmp(system.release, "6.9") >= 0;
 }
 
-bool steer_by_flow(const FileDescriptor& queue, const std::string& name) {
-  const FileDescriptor program = load_steering_program();
+bool steer_by_flow(const FileDescriptor& queue, const std::string& name, DeviceKind kind) {
+  const FileDescriptor program = load_steering_program(link_header_size(kind));
   if (int number = program.get(); program && ::ioctl(queue.get(), TUNSETSTEERINGEBPF, &number) == 0)
     return true;
   spdlog::warn("only one worker reads the TUN device {}, since sharing out its flows needs CAP_BPF: {}", name,
@@ -96,8 +98,8 @@ bool steer_by_flow(const FileDescriptor& queue, const std::string& name) {
 
 }  // namespace
 
-TunDevice::TunDevice(std::string name, unsigned queues)
-    : name_(std::move(name)), handed_over_(queues), filter_(queues) {
+TunDevice::TunDevice(std::string name, unsigned queues, DeviceKind kind)
+    : name_(std::move(name)), kind_(kind), handed_over_(queues), filter_(queues, link_header_size(kind)) {
   open();
 }
 
@@ -110,18 +112,19 @@ void TunDevice::open() {
   const int workers = static_cast<int>(handed_over_.size());
   // Only the filter can keep a long queue short in an overload.
   const int length = kQueueLength * (filter_.program() ? std::min(workers, kMostQueuesWorth) : 1);
-  FileDescriptor first = open_queue(name_, workers > 1, length);
+  FileDescriptor first = open_queue(name_, kind_, workers > 1, length);
   const bool takes_joined_udp = offer_offloads(first) && cuts_frames_for_tunnels();
-  const bool is_steered = workers > 1 && steer_by_flow(first, name_);
+  const bool is_steered = workers > 1 && steer_by_flow(first, name_, kind_);
   if (int filter = filter_.program().get(); filter >= 0)
     checked(::ioctl(first.get(), TUNSETFILTEREBPF, &filter), "cannot count the frames of " + name_);
   std::vector<TunQueue::Ends> queues(handed_over_.size());
   for (std::size_t worker = 0; worker < queues.size(); ++worker) {
     FileDescriptor& end = worker == 0 || is_steered ? queues[worker].reading : queues[worker].writing;
     end = worker > 0 && is_steered
-              ? open_queue(name_, true, length)
+              ? open_queue(name_, kind_, true, length)
               : FileDescriptor(checked(::fcntl(first.get(), F_DUPFD_CLOEXEC, 0), "cannot share " + name_));
     queues[worker].takes_joined_udp = takes_joined_udp;
+    queues[worker].kind = kind_;
   }
   const KernelInterface found = kernel_interface(name_).value_or(KernelInterface{});
   index_ = found.index;

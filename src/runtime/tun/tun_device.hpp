@@ -1,4 +1,4 @@
-// A router's TUN device, with a queue for each worker. One thread watches it and, if it is deleted, opens it
+// A router's TUN or TAP device, with a queue for each worker. One thread watches it and, if it is deleted, opens it
 // again; the workers then find their new queues waiting.
 #pragma once
 
@@ -18,7 +18,7 @@ class TunDevice {
   enum class State : std::uint8_t { kUp, kDown, kGone };
 
   // As open().
-  TunDevice(std::string name, unsigned queues);
+  TunDevice(std::string name, unsigned queues, DeviceKind kind = DeviceKind::kTun);
 
   // Creates the device, or attaches to one that is ready, and brings it up. Throws with a message for the
   // operator.
@@ -52,6 +52,7 @@ class TunDevice {
   bool apply_mtu() const;
 
   std::string name_;
+  const DeviceKind kind_;
   std::atomic<int> index_ = 0;
   std::atomic<int> mtu_ = kCustomerMtu;
   std::uint64_t dropped_sends_ = 0;  // The kernel's count, as last seen.

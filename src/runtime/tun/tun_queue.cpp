@@ -1,5 +1,6 @@
 #include "runtime/tun/tun_queue.hpp"
 
+#include <net/ethernet.h>
 #include <sys/uio.h>
 
 #include <array>
@@ -23,23 +24,27 @@ std::size_t packets_in(const OffloadHeader& header, ByteView start) {
 
 }  // namespace
 
-// The header lands on the end of the packet before, which is then put back.
-std::optional<MutableByteView> TunQueue::read_frame(std::uint8_t* to, OffloadHeader& header,
-                                                    std::size_t most) {
-  std::uint8_t* const start = to - sizeof header;
-  const auto covered = load<std::array<std::uint8_t, sizeof header>>(start);
-  const ssize_t size = ::read(descriptor(), start, most);
+// The headers land on the end of the packet before, which is then put back.
+std::optional<TunQueue::Frame> TunQueue::read_frame(std::uint8_t* to, std::size_t most) {
+  const std::size_t link_size = link_header_size(ends_.kind);
+  const std::size_t headers = sizeof(OffloadHeader) + link_size;
+  const auto covered = load<std::array<std::uint8_t, kHeadroom>>(to - kHeadroom);
+  const ssize_t size = ::read(descriptor(), to - headers, headers + most);
   if (size < 0 && errno == EBADFD) ends_ = {};
-  header = load<OffloadHeader>(start);
-  store(start, covered);
-  if (size < static_cast<ssize_t>(sizeof header)) return std::nullopt;
+  Frame frame{load<OffloadHeader>(to - headers)};
+  if (link_size != 0) frame.named = router_named_by(load<EthernetAddress>(to - link_size));
+  store(to - kHeadroom, covered);
+  if (size < static_cast<ssize_t>(headers)) return std::nullopt;
   ++frames_read_;
-  const MutableByteView packet(to, std::min<std::size_t>(size, most) - sizeof header);
-  has_new_voice_ |= is_expedited(packet);
-  return packet;
+  if (frame.header.checksum_start != 0) frame.header.checksum_start -= link_size;
+  frame.packet = {to, std::min(size - headers, most)};
+  has_new_voice_ |= is_expedited(frame.packet);
+  return frame;
 }
 
-void TunQueue::finish(const OffloadHeader& header, MutableByteView packet, const Accept& accept) {
+void TunQueue::finish(const Frame& frame, const Accept& accept) {
+  const auto& [header, named, packet] = frame;
+  named_ = named;
   if (!finish_offloads(header, packet, accept)) {
     counters_[IoEvent::kTunMalformed].add();
   } else if ((header.flags & OffloadHeader::kNeedsChecksum) != 0) {
@@ -56,14 +61,12 @@ void TunQueue::let_voice_pass(const Accept& accept) {
 bool TunQueue::read_ahead(std::size_t most, const Accept& accept) {
   for (std::size_t held = ahead_.size(); held < most; ++held) {
     if (spare_memory_.empty()) spare_memory_.emplace_back(kReadSize);
-    OffloadHeader header;
-    const std::optional<MutableByteView> packet =
-        read_frame(spare_memory_.back().data() + sizeof header, header);
-    if (!packet) return true;
-    if (is_expedited(*packet)) {
-      finish(header, *packet, accept);
+    const std::optional<Frame> frame = read_frame(spare_memory_.back().data() + kHeadroom);
+    if (!frame) return true;
+    if (is_expedited(frame->packet)) {
+      finish(*frame, accept);
     } else {
-      ahead_.push_back({std::move(spare_memory_.back()), header, *packet, frames_read_ - 1});
+      ahead_.push_back({std::move(spare_memory_.back()), *frame, frames_read_ - 1});
       spare_memory_.pop_back();
     }
   }
@@ -76,47 +79,49 @@ bool TunQueue::read_to_the_end(std::size_t most, const Accept& accept) {
 }
 
 void TunQueue::take_frame_ahead(const Accept& accept) {
-  FrameAhead frame = std::move(ahead_.front());
+  FrameAhead first = std::move(ahead_.front());
   ahead_.pop_front();
-  finish(frame.header, frame.packet, accept);
-  spare_memory_.push_back(std::move(frame.memory));
-  if (frame.header.segmentation != OffloadHeader::Segmentation::kNone) let_voice_pass(accept);
+  finish(first.frame, accept);
+  spare_memory_.push_back(std::move(first.memory));
+  if (first.frame.header.segmentation != OffloadHeader::Segmentation::kNone) let_voice_pass(accept);
 }
 
 // Ordinary packets are gathered, since a large table is searched far more quickly for many at once.
 TunQueue::Read TunQueue::read(const Accept& accept) {
   if (has_read_ahead()) return take_frame_ahead(accept), Read{1};
-  std::uint8_t* const start = read_buffer_.data() + sizeof(OffloadHeader);
+  std::uint8_t* const start = read_buffer_.data() + kHeadroom;
+  std::size_t accepted = 0;
   std::size_t gathered = 0;
+  const auto accept_gathered = [&] {
+    if (gathered > accepted) accept({start + std::exchange(accepted, gathered), start + gathered});
+  };
   Read read;
   while (read.frames < kLookupBatch && gathered < kMostGathered) {
-    OffloadHeader header;
-    const std::optional<MutableByteView> frame = read_frame(start + gathered, header);
+    const std::optional<Frame> frame = read_frame(start + gathered);
     read.has_more = frame.has_value();
     if (!frame) break;
     ++read.frames;
-    const bool is_ordinary = header.segmentation == OffloadHeader::Segmentation::kNone && !frame->empty() &&
-                             ip_packet_size(*frame) == frame->size();
-    if (!is_ordinary && gathered > 0) accept({start, gathered});
+    const bool is_ordinary = frame->header.segmentation == OffloadHeader::Segmentation::kNone &&
+                             !frame->packet.empty() && ip_packet_size(frame->packet) == frame->packet.size();
+    if (!is_ordinary || frame->named != named_) accept_gathered();
     const Accept gather = [&](MutableByteView packet) { gathered += packet.size(); };
-    finish(header, *frame, is_ordinary ? gather : accept);
+    finish(*frame, is_ordinary ? gather : accept);
     if (!is_ordinary) return let_voice_pass(accept), read;
   }
-  if (gathered > 0) accept({start, gathered});
+  accept_gathered();
   return read;
 }
 
 TunQueue::Read TunQueue::discard() {
   constexpr std::size_t kHeadersSize = 256;  // The device drops the rest of a frame.
-  for (const FrameAhead& frame : ahead_)
-    counters_[IoEvent::kStale].add(packets_in(frame.header, frame.packet));
+  for (const FrameAhead& each : ahead_)
+    counters_[IoEvent::kStale].add(packets_in(each.frame.header, each.frame.packet));
   Read read{ahead_.size()};
   ahead_.clear();
   for (; read.frames < kMostAhead; ++read.frames) {
-    OffloadHeader header;
-    const auto start = read_frame(read_buffer_.data() + sizeof header, header, kHeadersSize);
+    const auto start = read_frame(read_buffer_.data() + kHeadroom, kHeadersSize);
     if (!start) return {read.frames, false};
-    counters_[IoEvent::kStale].add(packets_in(header, *start));
+    counters_[IoEvent::kStale].add(packets_in(start->header, start->packet));
   }
   return read;
 }
@@ -161,7 +166,16 @@ void TunQueue::write_singly(const OffloadHeader& header, std::span<const ByteVie
 
 bool TunQueue::write(const OffloadHeader& header, std::span<const ByteView> parts) {
   std::array<iovec, 1 + JoinedFrames::kMostSegments> all;
-  all[0] = {const_cast<OffloadHeader*>(&header), sizeof header};
+  constexpr EthernetAddress kBackbone{0x02, 0x70, 0, 1};
+  const std::size_t link_size = link_header_size(ends_.kind);
+  struct {
+    OffloadHeader offload;
+    EthernetHeader ethernet;
+  } headers{header, {ethernet_address_naming(RouterId::kNone), kBackbone}};
+  store_be16(headers.ethernet.type.data(), is_ipv4(parts[0]) ? ETHERTYPE_IP : ETHERTYPE_IPV6);
+  if (header.checksum_start != 0) headers.offload.checksum_start += link_size;
+  if (header.header_size != 0) headers.offload.header_size += link_size;
+  all[0] = {&headers, sizeof header + link_size};
   for (std::size_t i = 0; i < parts.size(); ++i)
     all[1 + i] = {const_cast<std::uint8_t*>(parts[i].data()), parts[i].size()};
   return ::writev(ends_.writing ? ends_.writing.get() : descriptor(), all.data(),

@@ -9,6 +9,7 @@
 #include "common/base/time.hpp"
 #include "runtime/base/io_counters.hpp"
 #include "runtime/tun/joined_frames.hpp"
+#include "runtime/tun/tap_frame.hpp"
 
 namespace plantain {
 
@@ -19,6 +20,7 @@ class TunQueue {
     FileDescriptor reading;
     FileDescriptor writing;  // Without it, `reading` serves for both.
     bool takes_joined_udp = false;
+    DeviceKind kind{};
   };
   // Takes one IP packet or several back to back, which it may overwrite.
   using Accept = std::function<void(MutableByteView)>;
@@ -47,6 +49,8 @@ class TunQueue {
   Read discard();
   // Reads ahead until the device is empty. False if that takes more frames, or more memory than it may have.
   bool read_to_the_end(std::size_t most, const Accept& accept);
+  // The egress that the host has chosen for what is being accepted, or kNone.
+  RouterId named() const { return named_; }
   std::uint64_t frames_read() const { return frames_read_; }
   // Then read() has more, whatever the descriptor says.
   bool has_read_ahead() const { return !ahead_.empty(); }
@@ -59,22 +63,27 @@ class TunQueue {
   void flush(Instant now);
 
  private:
-  static constexpr std::size_t kReadSize = sizeof(OffloadHeader) + kMaxOffloadedPacket;
+  static constexpr std::size_t kHeadroom = sizeof(OffloadHeader) + sizeof(EthernetHeader);
+  static constexpr std::size_t kReadSize = kHeadroom + kMaxOffloadedPacket;
   static constexpr std::size_t kMostGathered = 16 << 10;
   static constexpr std::size_t kMostInAShortQueue = 2048;  // Up to 128 MiB.
 
   static constexpr Duration kVoiceLasts = 100ms;  // Several of a call's packets.
 
+  struct Frame {
+    OffloadHeader header;  // Its places count from the packet's start.
+    RouterId named{};
+    MutableByteView packet;
+  };
   struct FrameAhead {
     ScratchBuffer memory;
-    OffloadHeader header;
-    MutableByteView packet;
+    Frame frame;
     std::uint64_t frames_before;
   };
 
-  std::optional<MutableByteView> read_frame(std::uint8_t* to, OffloadHeader& header,
-                                            std::size_t most = kReadSize);
-  void finish(const OffloadHeader& header, MutableByteView packet, const Accept& accept);
+  // `to` is the packet's place, with kHeadroom before it.
+  std::optional<Frame> read_frame(std::uint8_t* to, std::size_t most = kMaxOffloadedPacket);
+  void finish(const Frame& frame, const Accept& accept);
   void let_voice_pass(const Accept& accept);
   // True if it has emptied the device.
   bool read_ahead(std::size_t most, const Accept& accept);
@@ -88,6 +97,7 @@ class TunQueue {
   IoCounters& counters_;
   ScratchBuffer read_buffer_{kMostGathered + kReadSize};
   std::uint64_t frames_read_ = 0;
+  RouterId named_{};
   std::deque<FrameAhead> ahead_;
   std::vector<ScratchBuffer> spare_memory_;
   Instant free_spares_at_{};

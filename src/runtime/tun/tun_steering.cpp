@@ -51,7 +51,7 @@ Code steer_ipv6() {
       joined({read_protocol(0), read(BPF_B, 1), with_number(BPF_ADD, kValue, 1),
               with_number(BPF_MUL, kValue, 8), with_register(BPF_ADD, kOffset, kValue)});
   Code code = joined(
-      {mix_words(kIpv6SourceOffset, 8), read_protocol(6), with_number(BPF_MOV, kOffset, kIpv6HeaderSize)});
+      {mix_words(kIpv6SourceOffset, 8), read_protocol(6), with_number(BPF_ADD, kOffset, kIpv6HeaderSize)});
   // In the order of RFC 8200.
   for (const int extension : {IPPROTO_HOPOPTS, IPPROTO_DSTOPTS, IPPROTO_ROUTING, IPPROTO_DSTOPTS})
     code = joined({code, if_equal(kProtocol, extension, skip_extension)});
@@ -60,9 +60,9 @@ Code steer_ipv6() {
 
 }  // namespace
 
-FileDescriptor load_steering_program() {
+FileDescriptor load_steering_program(std::int32_t ip_start) {
   const Code code = joined({with_register(BPF_MOV, kPacket, kArgument), with_number(BPF_MOV, kHash, 0),
-                            with_number(BPF_MOV, kOffset, 0), read(BPF_B, 0), with_number(BPF_RSH, kValue, 4),
+                            with_number(BPF_MOV, kOffset, ip_start), read(BPF_B, 0), with_number(BPF_RSH, kValue, 4),
                             if_equal(kValue, 4, steer_ipv4()), steer_ipv6()});
   return load_program(code);
 }

@@ -7,6 +7,6 @@
 namespace plantain {
 
 // For TUNSETSTEERINGEBPF. None, with errno set, if the kernel refuses; most hosts ask for CAP_BPF.
-FileDescriptor load_steering_program();
+FileDescriptor load_steering_program(std::int32_t ip_start);
 
 }  // namespace plantain

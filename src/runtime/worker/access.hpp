@@ -35,6 +35,8 @@ class Access {
   Read read(Way way, ReceiveBatch& batch, Instant now, const Accept& accept);
   // By what is being accepted, at most.
   Duration waited() const { return waited_; }
+  // Its egress, if the host has named one.
+  RouterId named() const { return last_read_ == Way::kTun ? tun_->named() : RouterId::kNone; }
   // It had nothing to read at that time or later.
   void note_tun_empty(Instant when);
   bool has_read_tun_ahead() const { return tun_ && tun_->has_read_ahead(); }

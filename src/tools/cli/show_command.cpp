@@ -148,7 +148,7 @@ void define(CLI::App& plantain) {
   define_classes(show);
   define_igp(show);
   define_flow(show);
-  define_table(show, "exits", "The next hops of follow_table, and the routers that they lead to",
+  define_table(show, "exits", "The routers that flood a default route, and stand in for a failed exit",
                exits_table);
   define_counters(show);
 }

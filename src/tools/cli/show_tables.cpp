@@ -98,11 +98,8 @@ std::string status_table(const Json& status) {
     table.add_row({"reload", fmt::format("undone in {} s, unless confirmed", cell(left))});
   if (status.value("prefixes_withheld", false)) table.add_row({"prefixes", "withheld"});
   if (status.value("prefixes_drained", false)) table.add_row({"prefixes", "drained"});
-  for (const char* key : {"install_table", "follow_table"}) {
-    if (const Json found = status.value(key, Json()); !found.is_null())
-      table.add_row(
-          {key, fmt::format("{}, with {} routes", cell(found.at("table")), cell(found.at("routes")))});
-  }
+  if (const Json found = status.value("install_table", Json()); !found.is_null())
+    table.add_row({"install_table", fmt::format("{}, with {} routes", cell(found.at("table")), cell(found.at("routes")))});
   if (status.value("routes_refused", 0) != 0)
     table.add_row(
         {"ALARM", fmt::format("the kernel refuses {} routes; the log says why", field("routes_refused"))});
@@ -144,10 +141,10 @@ std::string neighbors_table(const Json& ports) {
 }
 
 std::string exits_table(const Json& exits) {
-  TextTable table({"NEXT HOP", "ROUTER", "STATE", "COST", "PREFIXES"});
+  TextTable table({"NEXT HOP", "ROUTER", "STATE", "COST"});
   for (const Json& exit : exits) {
     table.add_row({cell(exit.at("next_hop")), router_name(exit.at("router")), cell(exit.at("state")),
-                   cell(exit.at("cost")), cell(exit.at("prefixes"))});
+                   cell(exit.at("cost"))});
   }
   return table.to_string();
 }

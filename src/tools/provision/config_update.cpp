@@ -8,7 +8,6 @@
 #include "common/input/toml_editor.hpp"
 #include "daemon/config/capture_config.hpp"
 #include "daemon/config/class_config.hpp"
-#include "daemon/config/kernel_config.hpp"
 #include "daemon/config/value_readers.hpp"
 #include "daemon/config/words.hpp"
 #include "tools/provision/present_files.hpp"
@@ -56,12 +55,8 @@ Settings access_settings(const RouterConfig& config) {
 }
 
 Settings kernel_settings(const RouterConfig& config) {
-  Settings settings;
-  for (const auto& [name, table] : kKernelKeys) {
-    const std::optional<std::uint32_t> number = config.kernel.*table;
-    settings.emplace_back(name, number ? std::to_string(*number) : kUnset);
-  }
-  return settings;
+  const std::optional<std::uint32_t> number = config.kernel.install_table;
+  return {{"install_table", number ? std::to_string(*number) : kUnset}};
 }
 
 Settings igp_settings(const RouterConfig& config) {
@@ -213,7 +208,13 @@ class Updater {
 
 ConfigUpdate update_config(std::string text, const std::filesystem::path& file, const RouterConfig& before,
                            const RouterConfig& wanted) {
-  return Updater(std::move(text), file, before, wanted).run();
+  ConfigUpdate update = Updater(std::move(text), file, before, wanted).run();
+  if (!before.kernel.follow_table) return update;
+  TomlEditor editor(std::move(update.text), file);
+  editor.remove(editor.document().member("kernel").value(), "follow_table");
+  update.text = editor.result();
+  update.changes.emplace_back("follow_table removed, so its host must be converted as docs/bgp.md says");
+  return update;
 }
 
 }  // namespace plantain

@@ -13,6 +13,7 @@
 #include "common/input/input_error.hpp"
 #include "common/input/toml.hpp"
 #include "common/input/toml_editor.hpp"
+#include "daemon/config/kernel_config.hpp"
 #include "daemon/config/nested_prefixes.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/value_readers.hpp"
@@ -388,6 +389,11 @@ void apply_other_settings(const Topology& topology, const NumberedTopology& numb
     draft.given = inventory.others_for(router, ports);
     draft.given.apply(draft.config, draft.file,
                       [&](std::string_view text) { return parse_portable(text, draft.file); });
+    if (draft.config.kernel == KernelSettings{}) continue;
+    convert_border(draft.config);
+    for (const KernelKey& key : kKernelKeys) draft.given.router.erase({"kernel", key.name});
+    draft.given.router.erase({"capture", "destinations"});
+    if (const std::string fault = border_fault(draft.config); !fault.empty()) throw InputError(draft.file, fault);
   }
 }
 

@@ -1,22 +1,21 @@
 """Runs docs/bgp.md with Debian's BIRD and FRR. The upstreams and the customer run BIRD."""
 import json
 import os
-import re
 import signal
 import time
 
 import pytest
 
 from bgp_speakers import Bird, Frr
-from borders import CIRCUITS, CUSTOMER, NEAR_NORTH, NEAR_SOUTH, PAGE, SPEAKERS, Borders, from_page
+from borders import CIRCUITS, CUSTOMER, NEAR_NORTH, NEAR_SOUTH, PAGE, SPEAKERS, Borders
 from known_issues import expect_owed, known_issue
 from routers import wait_for
+from test_bgp_tables import wait_for_metrics
 from test_sentinel import sentinel_of
-from wired_hosts import Host, endpoint
 
 pytestmark = pytest.mark.root
 
-BIRD, FRR = (Bird, "BIRD 2", "bird.conf", 101), (Frr, "FRR 8", "frr.conf", 254)
+BIRD, FRR = (Bird, "BIRD 2", "bird.conf"), (Frr, "FRR 8", "frr.conf")
 HALVES = {"first": ["198.51.100.0/25", "3fff:1::/32"], "second": ["198.51.100.128/25", "3fff:2::/32"]}
 
 
@@ -46,16 +45,23 @@ def neighbors_config(name, number):
     return text
 
 
+def start_speaker(borders, name, kind, page=PAGE):
+    speaker, title, file = kind
+    text = (borders.run_from_page(name, title, page) / file).read_text()
+    borders.speakers[name] = speaker(borders.network, borders.hosts[name], text)
+
+
+def with_bgp(borders, kind, page=PAGE):
+    for name in SPEAKERS:
+        start_speaker(borders, name, kind, page)
+    for name, number in ("first", 64501), ("second", 64502), ("customer", 64510):
+        Bird(borders.network, borders.hosts[name], neighbors_config(name, number))
+    return borders
+
+
 @pytest.fixture(params=[BIRD, FRR], ids=["bird", "frr"])
 def borders(network, request):
-    speaker, title, file, install_table = request.param
-    made = Borders(network, install_table)
-    for name in SPEAKERS:
-        text = (made.run_from_page(name, title) / file).read_text()
-        made.speakers[name] = speaker(network, made.hosts[name], text)
-    for name, number in ("first", 64501), ("second", 64502), ("customer", 64510):
-        Bird(network, made.hosts[name], neighbors_config(name, number))
-    return made
+    return with_bgp(Borders(network), request.param)
 
 
 def wait_until_all_is_well(borders):
@@ -83,7 +89,7 @@ def check_backup_circuit(borders):
         return all(port["counters"]["packets_in"] >= count + 15
                    for port, count in zip(borders.routers["north"].ask("neighbors"), before))
 
-    wait_for(lambda: "pl0" in borders.hosts["south"].sh(f"ip route show {HALVES['first'][0]} table 102"),
+    wait_for(lambda: "pl0" in borders.hosts["south"].sh(f"ip route show {HALVES['first'][0]}"),
              "south to prefer north")
     borders.hosts["customer"].sh(f"ip route add {NEAR_NORTH[0]} via 172.17.2.1")
     borders.wait_for_delivery("customer", CUSTOMER, NEAR_NORTH, "first")
@@ -94,7 +100,7 @@ def check_backup_circuit(borders):
 
 def test_the_example_carries_traffic_through_a_failure_of_each_part(borders):
     wait_until_all_is_well(borders)
-    assert sum(entry["prefix_count"] for entry in borders.routers["core"].ask("database")) == 6
+    assert sum(entry["prefix_count"] for entry in borders.routers["core"].ask("database")) == 10
     check_filters(borders)
     check_backup_circuit(borders)
 
@@ -126,9 +132,7 @@ def test_a_border_that_stays_crashed_draws_no_traffic(borders):
 
 
 def test_a_border_that_stands_still_draws_no_traffic(borders):
-    """The sentinel waits 0.6 s longer than the neighbours' 4 s."""
     wait_until_all_is_well(borders)
-    borders.hosts["north"].sh("nft delete table inet backstop")
     borders.routers["north"].pause()
     try:
         wait_until_north_draws_no_traffic(borders, timeout=10)
@@ -176,7 +180,7 @@ def test_a_new_session_sends_its_routes_at_once(borders):
     assert any(is_prompt() for _ in range(3))
 
 
-@known_issue("the backstop ends the sessions, and FRR takes seconds to open them again")
+@known_issue("the hold time ends the sessions, and FRR takes seconds to open them again")
 @pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
 def test_a_frozen_service_keeps_its_ibgp_sessions_for_its_return(borders):
     def has_sessions():
@@ -194,38 +198,11 @@ def test_a_frozen_service_keeps_its_ibgp_sessions_for_its_return(borders):
             os.kill(process, signal.SIGCONT)
 
 
-@pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
-def test_a_border_whose_whole_unit_is_killed_draws_no_traffic(borders):
+def test_a_border_whose_processes_are_both_killed_draws_no_traffic(borders):
     wait_until_all_is_well(borders)
     signal_service(borders.routers["north"], signal.SIGKILL)
     borders.routers["north"].kill()
-    unit = (PAGE.parents[1] / "packaging" / "plantaind.service.in").read_text()
-    borders.hosts["north"].sh(";".join(re.findall("^ExecStopPost=-(.*)", unit, re.M)))
     wait_until_north_draws_no_traffic(borders, timeout=10)
-
-
-@known_issue("FRR uses routes that have no carrier, and nothing is left to remove them")
-@pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
-def test_a_border_whose_processes_are_killed_with_no_service_manager_draws_no_traffic(borders):
-    wait_until_all_is_well(borders)
-    signal_service(borders.routers["north"], signal.SIGKILL)
-    borders.routers["north"].kill()
-    time.sleep(3)
-    expect_owed("via" in borders.hosts["first"].sh("ip route"), False, True)
-
-
-def test_the_backstop_spares_a_border_whose_links_use_ipv6_even_as_it_is_loaded(network):
-    near, far = Host(network), Host(network)
-    near.wire(far, "wire", "fd00:1::1/64", "fd00:1::2/64")
-    a = network.add("a", listen=endpoint("fd00:1::1"), access={"tun": "pl0"})
-    b = network.add("b", listen=endpoint("fd00:1::2"))
-    for port, address in zip(network.link(a, b), ("fd00:1::2", "fd00:1::1")):
-        port["neighbor"] = endpoint(address)
-    assert "expires" in near.sh(f"n=1\n{from_page('The host')}nft list set inet backstop running")
-    a.start(wrapper=near.wrapper)
-    b.start(wrapper=far.wrapper)
-    time.sleep(2)
-    wait_for(lambda: "expires" in near.sh("nft list set inet backstop running"), "a renewal")
 
 
 def test_no_packet_for_a_border_that_is_away_leaves_tcp_waiting(borders):
@@ -251,9 +228,7 @@ def test_seconds_of_loss_between_the_bgp_daemons_cost_no_other_traffic(borders):
 
 
 def test_no_shorter_route_of_the_backbones_or_the_hosts_resolves_a_stopped_border(borders):
-    if isinstance(borders.speakers["south"], Frr):  # BIRD resolves nothing by the main table.
-        borders.hosts["south"].sh("ip route add 10.0.0.0/8 via 172.16.2.2;"
-                                  "ip route add fd00::/8 via fd00:16:2::2")
+    borders.hosts["south"].sh("ip route add 10.0.0.0/8 via 172.16.2.2; ip route add fd00::/8 via fd00:16:2::2")
     borders.add_prefixes("north", "0.0.0.0/0", "::/0")
     wait_until_all_is_well(borders)
     wait_until_south_goes_by_edge(borders)
@@ -262,8 +237,8 @@ def test_no_shorter_route_of_the_backbones_or_the_hosts_resolves_a_stopped_borde
 
 
 def wait_until_south_goes_by_edge(borders):
-    wait_for(lambda: {"10.255.0.3", "fd00:255::3"} <= {each.get("gateway")
-                                                       for each in borders.routes("south", 102)},
+    wait_for(lambda: {("203.0.113.0/24", "240.112.0.3"), ("2001:db8:c::/48", "fe80::112:3")}
+             <= {(each["dst"], each.get("gateway")) for each in borders.routes("south")},
              "the customer's routes by edge")
 
 
@@ -292,14 +267,11 @@ def test_frrs_routes_return_though_it_stood_still_while_the_device_bounced(borde
 
 
 def test_bgp_resolves_a_next_hop_that_lies_in_a_network(borders):
-    """And one among too many single addresses to have a gateway each."""
-    borders.add_prefixes("south", *(f"10.254.0.{number}/32" for number in range(100)))
     borders.edit("north", "10.255.0.1/32", "10.255.0.0/31")
     borders.edit("north", "fd00:255::1/128", "fd00:255::/127")
     borders.routers["north"].run("reload")
-    wait_for(lambda: {("240.112.0.1", "up"), ("fe80::112:1", "up"), ("240.112.0.2", "up")}
-             <= {(each["next_hop"], each["state"]) for each in borders.routers["edge"].ask("exits")},
-             "the exits")
+    wait_for(lambda: {"10.255.0.0/31", "fd00:255::/127", "10.255.0.2", "fd00:255::2"}
+             == dict(borders.installed("edge")).keys(), "the networks alone")
     wait_until_all_is_well(borders)
 
 
@@ -314,37 +286,44 @@ def test_frrs_aggregates_hide_no_customer(borders):
     wait_until_all_is_well(borders)
 
 
-@known_issue("the kernel has only BGP's best routes")
-@pytest.mark.parametrize("borders", [BIRD], ids=["bird"], indirect=True)
-def test_the_default_source_check_admits_a_customer_at_its_backup_circuit(borders):
-    """Edge has no default route of its own, which would admit everything."""
-    folder = borders.speakers["south"].folder
-    borders.hosts["south"].sh(f"cd {folder}; sed -i 's/pref = 200/pref = 300/' bird.conf")
-    wait_until_all_is_well(borders)
-    borders.hosts["south"].sh(f"cd {folder}; birdc -s bird.ctl configure")
-    wait_for(lambda: "pl0" in borders.hosts["edge"].sh("ip route show 203.0.113.0/24 table 102"),
-             "edge to prefer south")
-    wait_until_all_is_well(borders)
-    borders.edit("edge", 'source_check = "off"', "")
-    borders.routers["edge"].run("reload")
-    expect_owed(borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1), {"first": 40}, {})
-
-
-@known_issue("a stop removes the routes by which FRR resolves its next hops")
 @pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
-def test_a_quick_restart_leaves_frrs_table_as_it_was(borders, tmp_path):
-    """FRR takes seconds to remove a full table and write it again. Its default routes are back sooner."""
-    def has_lost_routes():
-        return re.search(rf"^Deleted {HALVES['first'][0]} .*table 102", notices.read_text(), re.M) is not None
-
+def test_frr_does_not_take_a_costed_out_border_for_the_nearest(borders):
+    """It reads a metric's highest byte as a distance."""
     wait_until_all_is_well(borders)
-    with open(notices := tmp_path / "notices", "w") as file:
-        borders.spawn("edge", "ip", "monitor", "route", stdout=file)
-    for _ in range(3):  # A busy FRR may sleep through one.
-        borders.routers["edge"].stop()
-        time.sleep(0.3)
-        borders.start("edge")
-        wait_until_all_is_well(borders)
-        if has_lost_routes():
-            break
-    expect_owed(has_lost_routes(), False, True)
+    for name in "south", "core":
+        borders.routers[name].run("cost", "--neighbor", "north", 16_777_214)
+    wait_for(lambda: dict(borders.installed("edge"))["10.255.0.1"] > 16_000_000, "the metric")
+    assert dict(borders.installed("edge"))["10.255.0.1"] < 1 << 24
+    wait_for(lambda: "240.112.0.2" in borders.hosts["edge"].sh("ip route get 100.64.0.1 from 10.255.0.3"),
+             "the default route by south")
+
+
+def restart(borders, name, end):
+    getattr(borders.routers[name], end)()
+    time.sleep(0.3)
+    borders.start(name)
+
+
+def stall(borders, name):
+    borders.routers[name].pause()
+    time.sleep(1.2)
+    borders.routers[name].process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("kind", [BIRD, FRR], ids=["bird", "frr"])
+def test_no_route_changes_when_a_router_restarts_or_stalls(network, kind):
+    """With a full table, BGP would take seconds to remove its routes and write them again."""
+    borders = with_bgp(Borders(network, timers=""), kind)
+    wait_until_all_is_well(borders)
+    wait_until_south_goes_by_edge(borders)
+    wait_for_metrics(borders, 20, 10)
+    watches = [borders.watch_routes(name) for name in SPEAKERS]
+    wait_for(lambda: time.sleep(3) or not any([changes() for changes in watches]), "BGP to settle")
+    for name in "edge", "north", "south":
+        for fault in (restart, "stop"), (restart, "kill"), (stall,):
+            fault[0](borders, name, *fault[1:])
+            network.converge()
+            wait_until_all_is_well(borders)
+            assert [changes() for changes in watches] == [[], [], []], (name, fault)
+    time.sleep(3)
+    assert [changes() for changes in watches] == [[], [], []]

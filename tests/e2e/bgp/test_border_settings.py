@@ -36,11 +36,23 @@ def generate(plantain, tmp_path):
     return run
 
 
-@pytest.mark.parametrize("key", ["install_table", "follow_table"])
-def test_the_inventory_sets_and_changes_a_table(generate, key):
-    assert generate(tun="pl0", **{key: 7})["kernel"] == {key: 7}
-    assert generate(tun="pl0", **{key: 8})["kernel"] == {key: 8}
-    assert generate()["kernel"] == {key: 8}
+@pytest.mark.parametrize("entry", [{"install_table": 254}, {"install_table": 101, "follow_table": 102},
+                                   {"kernel.follow_table": 102, "capture.destinations": ["10.0.0.0/8"]}])
+def test_an_old_or_new_inventory_makes_a_border(generate, entry):
+    for again in entry, entry, {}:
+        made = generate(tun="pl0", source_check="off", **again)
+        assert made["kernel"] == {"install_table": 254} and not made["capture"]["destinations"]
+
+
+@pytest.mark.parametrize("top, end", [
+    ("", "[kernel]\ninstall_table = 101\nfollow_table = 102  # BGP's\n"), ("kernel.follow_table = 102\n", ""),
+    ("kernel = { follow_table = 102, install_table = 101 }\n", ""), ("kernel = {follow_table=102}\n", "")])
+def test_an_old_borders_file_is_refused_until_it_is_generated_again(generate, plantain, tmp_path, top, end):
+    generate(tun="pl0", source_check="off")
+    file = tmp_path / "a.toml"
+    file.write_text(top + file.read_text() + end)
+    assert "config generate" in plantain("config", "check", file, check=False).stderr
+    assert generate()["kernel"] == {"install_table": 254}
 
 
 @pytest.mark.parametrize("access, kernel, cause", [
@@ -48,7 +60,9 @@ def test_the_inventory_sets_and_changes_a_table(generate, key):
     ({"tun": "pl0"}, {"install_table": 255}, "the host's own addresses"),
     ({"tun": "pl0"}, {"install_table": 100001}, "for themselves"),
     ({"tun": "pl0"}, {"install_table": 7, "advertise_table": 7}, "must differ from advertise_table"),
-    ({"tun": "pl0"}, {"install_table": 7, "follow_table": 7}, "must differ from install_table"),
+    ({"tun": "pl0"}, {"install_table": 101}, "config generate"),
+    ({"tun": "pl0"}, {"install_table": 254}, 'source_check = "off"'),
+    ({"tun": "pl0", "source_check": "off"}, {"install_table": 254}, "[capture]"),
     ({"tun": "pl0", "tun_prefixes": ["10.1.0.0/24"]}, {"follow_table": 7}, "tun_prefixes"),
 ])
 def test_tables_that_cannot_work_are_refused(network, access, kernel, cause):

@@ -8,7 +8,7 @@ import pytest
 
 from borders import CUSTOMER
 from routers import wait_for
-from test_bgp_tables import DEFAULT, GATEWAYS, borders
+from test_bgp_tables import DEFAULT, GATEWAYS, borders, route
 from test_stock_routers import FIRST, SECOND, stock
 from test_stock_upgrades import make_network, route_ipv6, upgrade
 from test_wrong_exits import enter_at_south
@@ -21,8 +21,8 @@ BLOCKS = [ipaddress.ip_network(block) for block in ("198.51.100.0/24", "3fff:1::
 DESTINATIONS = [str(block[offset]) for block in BLOCKS for offset in range(3, 256, 8)]
 DISCARDS = ["blackhole", "unreachable", "prohibit"]
 WAYS = {"north": GATEWAYS["north"], "second": GATEWAYS["second"],
-        "dead": ("10.255.0.9 dev pl0 onlink", "fd00:255::9 dev pl0 onlink")}
-PLAIN_WAYS = {"north": "first", "second": "second"}
+        "dead": ("240.112.0.9 dev pl0 onlink", "fe80::112:9 dev pl0 onlink")}
+PLAIN_WAYS = {"north": "first", "second": "second", "dead": "dead"}
 
 
 def draw_prefix(draw, shortest=0):
@@ -30,15 +30,11 @@ def draw_prefix(draw, shortest=0):
 
 
 def draw_routes(draw):
-    """Each one's kind, by its prefix, table and metric."""
+    """Each one's kind, by its prefix, table and metric. Some win a tie with the backbone's, and some lose it."""
     kinds = [*WAYS, *WAYS, *DISCARDS, "throw", "throw"]
-    routes = {(draw_prefix(draw), 102, draw.choice([20, 30])): draw.choice(kinds) for _ in range(40)}
-    routes |= {(draw_prefix(draw), 254, 1): draw.choice(DISCARDS) for _ in range(draw.randrange(5))}
-    for prefix in DEFAULT:
-        routes[prefix, 102, 20] = draw.choice(kinds)
-        if draw.random() < 0.3:
-            routes[prefix, 254, 1] = draw.choice(DISCARDS)
-    return routes
+    routes = {(draw_prefix(draw), 254, draw.choice([1, 20, 30])): draw.choice(kinds) for _ in range(40)}
+    routes |= {(draw_prefix(draw), 253, 1): draw.choice(["second", *DISCARDS]) for _ in range(5)}
+    return routes | {(prefix, 254, 20): draw.choice(kinds) for prefix in DEFAULT}
 
 
 def writing(lines):
@@ -54,19 +50,30 @@ def borders_lines(routes):
 
 
 def plain_lines(routes, backbone):
-    """Table 1 has them all, and table 2 what is left after a throw. BGP would withdraw a dead exit's."""
-    for table in 1, 2:
-        yield from (f"{prefix} dev first table {table} metric 5" for prefix in backbone)
-        for (prefix, origin, metric), kind in routes.items():
-            if prefix not in DEFAULT if origin == 254 else table == 1 and kind != "dead":
-                way = f"{prefix} dev {PLAIN_WAYS[kind]}" if kind in WAYS else f"{kind} {prefix}"
-                yield f"{way} table {table} metric {metric}"
+    """Table 1 is the main one, and 2 the default one. The flooded prefixes, in 3, stand in for a dead exit."""
+    yield from (f"{prefix} dev first table {table} metric 10" for prefix in backbone for table in (1, 3))
+    yield from (f"{prefix} dev second table 3" for prefix in DEFAULT)
+    for (prefix, table, metric), kind in routes.items():
+        way = f"{prefix} dev {PLAIN_WAYS[kind]}" if kind in WAYS else f"{kind} {prefix}"
+        yield f"{way} table {255 - table} metric {metric}"
+
+
+def ways(host, selector=""):
+    answers = host.sh(f"for each in {' '.join(DESTINATIONS)}; do ip route get $each {selector} 2>&1 || true; done")
+    return {words[0]: words[words.index("dev") + 1] for words in map(str.split, answers.splitlines())
+            if "dev" in words}
 
 
 def exits_by_linux(plain):
-    answers = plain.sh(f"for each in {' '.join(DESTINATIONS)}; do ip route get $each 2>&1 || true; done")
-    return {words[0]: words[words.index("dev") + 1] for words in map(str.split, answers.splitlines())
-            if "dev" in words}
+    backups = ways(plain, "mark 3")
+    return {address: backups[address] if way == "dead" else way for address, way in ways(plain).items()}
+
+
+def check_hosts_own_ways(borders, plain):
+    """What is not captured keeps every way of the host's own, and never takes the device."""
+    own = ways(borders.hosts["south"])
+    assert set(own.values()) <= {"upstream1"}
+    assert own.keys() >= {address for address, way in ways(plain).items() if way == "second"}
 
 
 def exits_taken(borders):
@@ -74,7 +81,7 @@ def exits_taken(borders):
     for number, address in enumerate(DESTINATIONS, first):
         borders.tell_station("customer", json.dumps([CUSTOMER[":" in address], address, number, 1]))
     time.sleep(0.1)
-    return {DESTINATIONS[number - first]: name for name in PLAIN_WAYS.values()
+    return {DESTINATIONS[number - first]: name for name in ("first", "second")
             for number in borders.tell_station(name, "") if number >= first}
 
 
@@ -105,9 +112,11 @@ def test_packets_take_the_exits_that_linux_would_choose(borders, seed):
     draw, plain = random.Random(seed), Host(borders.network)
     for name in PLAIN_WAYS.values():
         plain.sh(f"ip link add {name} up type veth peer name {name}-end; ip link set {name}-end up")
+    for name in "first", "second":
         borders.hosts[name].sh(";".join(f"ip route add local {block} dev lo" for block in BLOCKS))
-    plain.sh("for v in 4 6; do ip -$v rule add lookup 2; ip -$v rule add lookup 1; done")
-    borders.hosts["south"].sh("ip route flush table 102; ip -6 route flush table 102")
+    plain.sh("for v in 4 6; do ip -$v rule add lookup 2; ip -$v rule add lookup 1;"
+             "ip -$v rule add fwmark 3 lookup 3; done")
+    route(borders, "south", DEFAULT, "second", verb="del")
     backbone = sorted({draw_prefix(draw, 2) for _ in range(6)})
     borders.add_prefixes("north", *backbone)
     enter_at_south(borders)
@@ -118,6 +127,7 @@ def test_packets_take_the_exits_that_linux_would_choose(borders, seed):
         wanted = exits_by_linux(plain)
         assert wanted
         wait_for_exits(borders, wanted)
+        check_hosts_own_ways(borders, plain)
         if fault:
             fault(borders, routes)
             wait_for(lambda: borders.routers["south"].ask("status")["idle"], "south to converge")

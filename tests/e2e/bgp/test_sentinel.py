@@ -25,7 +25,7 @@ def sentinel_of(process, other_than=None):
 
 
 def wait_for_installed(borders, count):
-    wait_for(lambda: len(borders.routes("south", 101)) == count, f"{count} installed routes")
+    wait_for(lambda: len(borders.installed("south")) == count, f"{count} installed routes")
 
 
 def test_a_sentinel_that_was_killed_is_replaced_and_outlives_the_services_stop_signal(borders):

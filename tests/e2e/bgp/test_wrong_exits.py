@@ -1,5 +1,6 @@
 """No packet leaves by a shorter route because an owner restarts, a table loads or a route is not unicast."""
 import concurrent.futures
+import sys
 import time
 
 import pytest
@@ -7,12 +8,17 @@ import pytest
 from borders import CUSTOMER, NEAR_NORTH, NEAR_SOUTH
 from routers import wait_for
 from test_bgp_tables import DEFAULT, GATEWAYS, INTERNET, borders, leaves_by, route
+from test_capture import SHARE_A_NEXT_HOP, way_after
+from test_links_through_the_network import TUNNEL
+from test_tun_device import two_hosts
 from wired_hosts import Host, endpoint
 
 pytestmark = pytest.mark.root
 __all__ = ["borders"]
 
 AGGREGATES = "198.51.100.0/24", "3fff::/20"
+BORDER = {"access": {"tun": "pl0", "source_check": "off"}, "capture": {"circuits": ["cust1"]},
+          "kernel": {"install_table": 254}}
 
 
 def add(borders, name, kind, prefixes, rest=""):
@@ -47,7 +53,7 @@ def test_an_owner_that_stops_and_starts_leaves_nothing_to_another_borders_upstre
         borders.start("north")
 
     def has_north():
-        return borders.routers["south"].ask("status")["install_table"]["routes"] == 6
+        return borders.routers["south"].route_to(borders.routers["north"])
 
     borders.add_prefixes("north", *INTERNET)
     enter_at_south(borders)
@@ -74,6 +80,7 @@ def test_a_starting_border_leaks_nothing_and_converges_only_with_every_route_in(
     borders.add_prefixes("north", *INTERNET,
                          *(f"{20 + (n >> 16)}.{n >> 8 & 255}.{n & 255}.0/24" for n in range(count)))
     enter_at_south(borders)
+    wait_for(lambda: south.ask("status")["install_table"]["routes"] == count + 6, "the routes")
     south.stop()
     borders.start("south")
     wait_for(lambda: south.ask("status")["install_table"]["routes"], "the first routes")
@@ -86,17 +93,17 @@ def test_a_black_hole_keeps_a_dead_exits_packets_from_the_borders_own_default_ro
     route(borders, "edge", DEFAULT, "south")
     route(borders, "south", INTERNET, "north")
     leaves_by(borders, "second")
-    add(borders, "south", "blackhole", AGGREGATES, "table 102")
+    add(borders, "south", "blackhole", AGGREGATES, "table 103")
     wait_until_discarded(borders)
-    borders.hosts["south"].sh(";".join(f"ip route del {prefix} table 102" for prefix in AGGREGATES))
+    borders.hosts["south"].sh(";".join(f"ip route del {prefix} table 103" for prefix in AGGREGATES))
     leaves_by(borders, "second")
 
 
-def test_a_throw_route_leaves_its_packets_to_the_backbone(borders):
-    borders.add_prefixes("north", *AGGREGATES)
-    add(borders, "edge", "throw", INTERNET, "table 102")
-    wait_for(lambda: [(each["state"], each["prefixes"]) for each in borders.routers["edge"].ask("exits")]
-             == [("throw", 2)], "the routes")
+def test_a_throw_route_leaves_its_packets_to_the_default_table(borders):
+    add(borders, "edge", "throw", INTERNET)
+    wait_until_discarded(borders)
+    for prefix, gateway in zip(AGGREGATES, GATEWAYS["north"]):
+        borders.hosts["edge"].sh(f"ip route add {prefix} via {gateway} table default")
     leaves_by(borders, "first")
 
 
@@ -105,7 +112,7 @@ def test_a_route_that_discards_in_the_main_table_hides_no_longer_one(borders, ki
     route(borders, "edge", DEFAULT, "south")
     for name, via in ("edge", "north"), ("north", "first"):
         route(borders, name, INTERNET, via)
-        add(borders, name, kind, prefixes)
+        add(borders, name, kind, prefixes, "metric 30000000")
     leaves_by(borders, "first")
     for ends in zip(CUSTOMER, NEAR_SOUTH):
         if prefixes == DEFAULT:
@@ -117,29 +124,23 @@ def test_a_route_that_discards_in_the_main_table_hides_no_longer_one(borders, ki
 def test_an_exit_delivers_to_a_network_of_its_main_table_inside_another_routers_prefix(borders):
     borders.add_prefixes("north", *AGGREGATES)
     route(borders, "edge", INTERNET, "south")
+    add(borders, "south", "unreachable", AGGREGATES, "table 103")
     wait_until_discarded(borders)
     for prefix, gateway in zip(INTERNET, GATEWAYS["second"]):
         borders.hosts["south"].sh(f"ip route add {prefix} via {gateway}")
     leaves_by(borders, "second")
 
 
-@pytest.mark.parametrize("hosts_own", [DEFAULT, ("198.0.0.0/8", "3f00::/8")], ids=["default", "network"])
-def test_a_route_that_is_installed_in_the_main_table_hides_none_from_delivered_packets(borders, hosts_own):
-    borders.edit("south", "= 101", "= 254")
+def test_an_installed_route_does_not_hide_the_advertised_table_from_delivered_packets(borders):
     borders.add_prefixes("north", *AGGREGATES)
     borders.add_prefixes("south", *INTERNET)
     route(borders, "south", DEFAULT, "second", verb="del")
-    for prefix, gateway in zip(hosts_own, GATEWAYS["second"]):
-        borders.hosts["south"].sh(f"ip route add {prefix} via {gateway}")
     leaves_by(borders, "second")
 
 
 def test_a_black_hole_behind_an_installed_route_discards_nothing(borders):
     add(borders, "edge", "blackhole", INTERNET, "metric 2000000000")
     borders.add_prefixes("north", *INTERNET)
-    wait_until_discarded(borders)
-    borders.edit("edge", "= 101", "= 254")
-    borders.routers["edge"].run("reload")
     leaves_by(borders, "first")
 
 
@@ -153,10 +154,9 @@ def test_a_customer_that_the_main_table_routes_gets_the_routers_errors(borders):
 def test_no_route_that_is_installed_in_the_main_table_takes_a_links_datagrams(network):
     near, far = Host(network), Host(network)
     near.wire(far, "wire", "192.0.2.0/31", "192.0.2.1/31")
-    near.sh("ip route add default via 192.0.2.1 metric 100000")
+    near.sh("ip route add default via 192.0.2.1 table default")
     far.sh("ip address add 198.51.100.2/32 dev lo")
-    a = network.add("a", listen=endpoint("192.0.2.0"), access={"tun": "pl0"}, capture={"circuits": ["cust1"]},
-                    kernel={"install_table": 254, "follow_table": 102})
+    a = network.add("a", listen=endpoint("192.0.2.0"), **BORDER)
     b = network.add("b", listen=endpoint("198.51.100.2"),
                     prefixes=["0.0.0.0/0", "198.51.0.0/16", "203.0.113.0/24"])
     for port, address in zip(network.link(a, b), ("198.51.100.2", "192.0.2.0")):
@@ -168,65 +168,78 @@ def test_no_route_that_is_installed_in_the_main_table_takes_a_links_datagrams(ne
     assert "198.51.0.0/16" in near.sh("ip route show table all dev pl0")
 
 
-def add_route(borders, name, words):
-    def count():
-        return borders.routers[name].ask("status")["follow_table"]["routes"]
+def test_no_installed_route_takes_an_encrypting_tunnel(network):
+    hosts, (a, b) = two_hosts(network)
+    a.config |= BORDER
+    hosts[0].sh("ip route add 10.0.0.0/8 via 192.0.2.1 table default")
+    for port, far in zip(network.link(a, b), ("192.0.2.5", "192.0.2.4")):
+        port["neighbor"] = endpoint(far)
+    for n, (host, router) in enumerate(zip(hosts, (a, b))):
+        own, far = f"10.{1 + n}.255.1", f"10.{2 - n}.255.1"
+        host.sh(f"ip address add {own}/32 dev lo")
+        host.serve(sys.executable, "-c", TUNNEL, "encrypted", own, far)
+        host.sh(f"ip link set tun0 up; ip address add 192.0.2.{4 + n}/31 dev tun0")
+        router.start(wrapper=host.wrapper)
+    hosts[1].sh("ip route add 10.0.0.0/8 via 192.0.2.0")
+    wait_for(lambda: hosts[0].sh("ip route show 10.2.0.0/16") and a.port(2)["status"] == "up", "the routes")
+    assert "dev wire" in hosts[0].sh("ip route get 10.2.255.1")
+    hosts[0].sh("ip route flush table default")
+    wait_for(lambda: a.port(2)["status"] == "down", "the link to fail")
 
-    before = count()
-    borders.hosts[name].sh(f"ip route add table 102 {words}")
-    wait_for(lambda: count() > before, "the route to be followed")
 
-
-def test_a_hidden_exit_may_have_an_encapsulation(borders):
-    route(borders, "edge", DEFAULT, "south")
-    route(borders, "south", INTERNET, "north")
-    leaves_by(borders, "second")
-    add_route(borders, "south", "198.51.0.0/16 encap ip id 1 dst 192.0.2.99 via 172.16.2.2")
-    assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0]) == {"second": 40}
-    assert "dst 192.0.2.99" in borders.hosts["south"].sh(
-        f"ip route get fibmatch {NEAR_NORTH[0]} from {CUSTOMER[0]} iif pl0")
+def test_an_ipv6_default_route_takes_no_packet_from_a_longer_one_whatever_linux_has_cached(borders):
+    route(borders, "edge", INTERNET, "north")
+    leaves_by(borders, "first")
+    host = borders.hosts["edge"]
+    host.sh(SHARE_A_NEXT_HOP)
+    assert {way_after(host.sh, "fd99::1", NEAR_NORTH[1]) for _ in range(5)} == {"pl0"}
+    assert {way_after(host.sh, "fd98::1", "fd99::2") for _ in range(5)} == {"spare"}
 
 
 def test_a_route_may_share_its_flows_between_an_own_exit_and_another_border(borders):
     """What the backbone has brought to this border leaves by its own next hop."""
     route(borders, "edge", DEFAULT, "south")
     leaves_by(borders, "second")
-    borders.hosts["south"].sh("sysctl -qw net.ipv4.fib_multipath_hash_policy=1")
-    add_route(borders, "south", f"{INTERNET[0]} nexthop via 172.16.2.2 nexthop via {GATEWAYS['north'][0]}")
-    assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0]) == {"second": 40}
-    assert borders.routers["south"].counter("drops", "handed_back") == 0
-    add_route(borders, "south", f"blackhole {NEAR_NORTH[0]}")
+    host = borders.hosts["south"]
+    host.sh("sysctl -qw net.ipv4.fib_multipath_hash_policy=1")
+    for hops in ("172.16.2.2", GATEWAYS["north"][0]), (GATEWAYS["north"][0], "172.16.2.2"):
+        host.sh(f"ip route replace {INTERNET[0]} nexthop via {hops[0]} nexthop via {hops[1]}")
+        assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1) == {"second": 40}
+        assert borders.routers["south"].counter("drops", "handed_back") == 0
+    host.sh(f"ip route add blackhole {NEAR_NORTH[0]}")
     assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=0.3) == {}
 
 
 def test_a_route_may_select_by_source(borders):
     def select(sources, border, station):
-        add(borders, "edge", "", INTERNET[1:], f"from {sources} via {GATEWAYS[border][1]} table 102")
+        add(borders, "edge", "", INTERNET[1:], f"from {sources} via {GATEWAYS[border][1]}")
         wait_for(lambda: borders.send("customer", CUSTOMER[1], NEAR_NORTH[1], patience=0.2) == {station: 40},
                  f"the packets to reach {station}")
 
     route(borders, "edge", DEFAULT, "south")
     leaves_by(borders, "second")
-    add_route(borders, "edge", f"{INTERNET[1]} from 2001:db8:d::/48 via {GATEWAYS['north'][1]}")
+    add(borders, "edge", "", INTERNET[1:], f"from 2001:db8:d::/48 via {GATEWAYS['north'][1]}")
     assert borders.send("customer", CUSTOMER[1], NEAR_NORTH[1]) == {"second": 40}
     select("2001:db8::/32", "north", "first")
     select(CUSTOMER[1], "south", "second")
 
 
 @pytest.mark.parametrize("end", ["stop", "kill"])
-def test_a_stopped_border_gives_its_upstream_none_of_the_backbones_packets(borders, end):
-    borders.add_prefixes("north", *INTERNET)
+@pytest.mark.parametrize("prefixes", [INTERNET, (f"{NEAR_NORTH[0]}/32", f"{NEAR_NORTH[1]}/128")],
+                         ids=["networks", "addresses"])
+def test_a_stopped_border_gives_its_upstream_none_of_the_backbones_packets(borders, end, prefixes):
+    borders.add_prefixes("north", "20.0.0.0/8", *prefixes)
+    route(borders, "south", ["198.51.0.0/16", "3fff::/20"], "second")
     enter_at_south(borders)
     leaves_by(borders, "first")
-    for version, prefix in zip((4, 6), INTERNET):
-        rule = f"lookup 102 suppress_prefixlength {int(prefix.split('/')[1]) - 1} "
-        wait_for(lambda: rule in borders.hosts["south"].sh(
-            f"ip -{version} rule show iif cust1 table 102").splitlines()[0], "the rules")
     getattr(borders.routers["south"], end)()
+    withdrawn = upstreams_during(borders, lambda: wait_for(
+        lambda: not any(dst.endswith((".1", ":1", ":3")) for dst, _ in borders.installed("south")), "the fence"))
+    assert not withdrawn
     for source, backbones, upstreams in zip(CUSTOMER, NEAR_NORTH, NEAR_SOUTH):
         assert borders.send("customer", source, backbones, patience=0.3) == {}
         assert borders.send("customer", source, upstreams) == {"second": 40}
-    route(borders, "south", INTERNET, "second")
+    route(borders, "south", prefixes, "second", metric=1)
     leaves_by(borders, "second")
 
 
@@ -241,33 +254,6 @@ def test_a_border_that_starts_again_refuses_no_prefix_that_has_left_the_backbone
     leaves_by(borders, "second")
 
 
-def test_a_reload_that_ends_install_table_leaks_nothing(borders):
-    def reload():
-        borders.edit("south", "install_table = 101", "")
-        borders.routers["south"].run("reload")
-        wait_for(lambda: not borders.routes("south", 101) + borders.routes("south", 1120500002), "no routes")
-
-    borders.add_prefixes("north", *INTERNET)
-    enter_at_south(borders)
-    leaves_by(borders, "first")
-    assert upstreams_during(borders, reload) == {"first"}
-
-
-def test_a_hidden_exit_may_select_by_source(borders):
-    def copies():
-        return borders.hosts["south"].sh("ip -6 route show table 200002")
-
-    route(borders, "edge", DEFAULT, "south")
-    route(borders, "south", INTERNET, "north")
-    leaves_by(borders, "second")
-    borders.hosts["south"].sh(f"ip route add 3fff::/20 from {CUSTOMER[1]} via fd00:16:2::2 table 102;"
-                              "ip route del ::/0 table 102")
-    wait_for(lambda: "default" not in copies() and " from " in copies(), "the copies to change")
-    assert borders.send("customer", CUSTOMER[1], NEAR_NORTH[1]) == {"second": 40}
-    borders.hosts["south"].sh(f"ip route del 3fff::/20 from {CUSTOMER[1]} table 102")
-    wait_for(lambda: not copies(), "no copy")
-
-
 @pytest.mark.parametrize("own, far, roamer, aggregate", [
     ("192.0.2.0/31", "192.0.2.1/31", "198.51.100.2", "198.51.0.0/16"),
     ("fd00:1::/127", "fd00:1::1/127", "3fff:1::2", "3fff::/20")], ids=["ipv4", "ipv6"])
@@ -275,10 +261,9 @@ def test_no_route_that_is_installed_in_the_main_table_takes_a_roaming_link(netwo
                                                                            aggregate):
     hosts, fixed = (Host(network), Host(network)), own.split("/")[0]
     hosts[0].wire(hosts[1], "wire", own, far)
-    hosts[0].sh(f"ip route add default via {far.split('/')[0]}")
+    hosts[0].sh(f"ip route add default via {far.split('/')[0]} table default")
     hosts[1].sh(f"ip address add {roamer} dev lo; ip address add fe80::2/64 dev wire")
-    a = network.add("a", listen=endpoint(fixed), access={"tun": "pl0"}, capture={"circuits": ["cust1"]},
-                    kernel={"install_table": 254})
+    a = network.add("a", listen=endpoint(fixed), **BORDER | {"capture": {"host_addresses": [fixed]}})
     b = network.add("b", listen=endpoint(roamer), prefixes=[aggregate])
     ports = network.link(a, b)
     ports[0].update(neighbor="any", neighbor_id=b.number)

@@ -45,20 +45,12 @@ def test_removed_rules_return_soon_beside_thousands_of_circuits(network):
     wait_for(lambda: time.sleep(0.1) or is_captured(host, "wan"), "the rule to return", timeout=5)
 
 
-def follow_an_upstream(site):
-    site.hosts[0].sh("ip route add default dev office table 102")
-    site.a.file.write_text("kernel.follow_table = 102\n" + site.a.file.read_text())
-    site.a.run("reload")
-    wait_for(lambda: "iif cust1 lookup 102" in site.rules(), "the rule for the followed table")
-
-
 def test_the_rules_of_an_earlier_id_give_way(network):
     site = Site(network)
     host = site.hosts[0]
-    follow_an_upstream(site)
     site.a.kill()
     host.sh("ip rule flush protocol 112")
-    for lookup in "main suppress_prefixlength 0", 100009, 102:
+    for lookup in "main suppress_prefixlength 0", 100009:
         host.sh(f"ip rule add priority 32765 protocol 112 iif cust1 lookup {lookup}")
     site.a.start(wrapper=host.wrapper)
     site.wait_for_customers()
@@ -68,14 +60,11 @@ def test_the_rules_of_an_earlier_id_give_way(network):
 def test_old_rules_go_last_first_so_that_none_is_left_to_decide_out_of_turn(network):
     site = Site(network)
     host, log = site.hosts[0], network.folder / "rules.log"
-    follow_an_upstream(site)
-    before = wait_for(lambda: (rules := host.sh("ip -4 rule show iif cust1")).count("main") == 1 and rules,
-                      "the first rules to go").splitlines()
+    before = host.sh("ip -4 rule show iif cust1").splitlines()
     host.serve("sh", "-c", f"echo; exec ip -4 monitor rule > {log}")
     wait_for(lambda: host.sh("ip rule add priority 9 lookup 9; ip rule del priority 9") or
              log.exists() and log.read_text(), "the monitor")
-    site.a.file.write_text("kernel.install_table = 101\n" + site.a.file.read_text())
-    site.a.run("reload")
+    host.sh("ip rule add priority 32765 fwmark 9 lookup 9")
 
     def removed():
         return [line.split()[1:] for line in log.read_text().split("\n")[:-1]
@@ -90,9 +79,14 @@ def test_the_hosts_own_packets_reach_its_own_exit_and_no_others_pass_for_them(ne
     host.sh("sysctl -qw net.ipv4.conf.all.rp_filter=2")
     host.wire(upstream, "up1", "198.51.100.0/31", "198.51.100.1/31")
     upstream.sh("ip address add 203.0.113.1/32 dev lo; ip route add default via 198.51.100.0")
-    host.sh("ip route add 203.0.113.0/24 via 198.51.100.1 table 102")
-    follow_an_upstream(site)
-    assert "pl0" in host.sh("ip route get 203.0.113.1 from 10.1.0.1")
+    site.a.stop()
+    host.sh("ip route add default via 198.51.100.1 table 103; ip route del default;"
+            "ip tuntap add pl0 mode tap; ip link set pl0 up; ip address add 10.1.0.1/32 dev pl0;"
+            "ip route add 203.0.113.0/24 via 240.112.0.9 dev pl0 onlink")
+    site.a.file.write_text("kernel = { install_table = 254, advertise_table = 103 }\n" +
+                           site.a.file.read_text().replace("[access]", '[access]\nsource_check = "off"'))
+    site.a.start(wrapper=host.wrapper)
+    wait_for(lambda: "pl0" in host.sh("ip route get 203.0.113.1 from 10.1.0.1 2>&1 || true"), "the rules")
     wait_for_ping(host, "10.1.0.1", "203.0.113.1")
 
     host.sh("ip address add 10.2.7.2/32 dev lo")

@@ -1,21 +1,22 @@
 """Debian's BIRD and FRR on the hosts of wired_hosts.py. They end with their host."""
 import subprocess
+import tempfile
+from pathlib import Path
 
 from routers import wait_for
 
 
 def folder_for(network, host):
-    folder = network.folder / f"speaker{host.pid}"
-    folder.mkdir()
-    return folder
+    return Path(tempfile.mkdtemp(prefix="speaker", dir=network.folder))
 
 
 class Bird:
     def __init__(self, network, host, config_text):
         self.folder = folder_for(network, host)
         (self.folder / "bird.conf").write_text(f"log stderr {{ error, fatal, warning }};\n{config_text}")
-        host.processes.append(subprocess.Popen(
-            [*host.wrapper, "bird", "-f", "-c", "bird.conf", "-s", "bird.ctl"], cwd=self.folder))
+        self.processes = [subprocess.Popen(
+            [*host.wrapper, "bird", "-f", "-c", "bird.conf", "-s", "bird.ctl"], cwd=self.folder)]
+        host.processes += self.processes
 
 
 class Frr:
@@ -30,6 +31,7 @@ class Frr:
             host.processes.append(subprocess.Popen(
                 [*host.wrapper, "unshare", "--mount", "sh", "-ec", script], cwd=self.folder))
             wait_for((self.folder / f"{daemon}.vty").exists, f"{daemon} to start")
+        self.processes = host.processes[-3:]
         (self.folder / "frr.conf").write_text(config_text)
         (self.folder / "vtysh.conf").touch()
         self.vtysh("-f", "frr.conf")

@@ -49,28 +49,26 @@ for line in sys.stdin:
 """
 
 
-def from_page(title):
-    return re.search(rf"```\w+\n# {title}\n(.*?)```", PAGE.read_text(), re.S)[1]
+def from_page(title, page=PAGE):
+    return re.search(rf"```\w+\n# {title}\n(.*?)```", page.read_text(), re.S)[1]
 
 
 class Borders:
-    def __init__(self, network, install_table=101, timers="suspect_ms = 2000\ndead_ms = 4000"):
-        self.network, self.sent, self.speakers = network, 0, {}
+    def __init__(self, network, timers="suspect_ms = 2000\ndead_ms = 4000", workers=1):
+        self.network, self.sent, self.speakers, self.workers = network, 0, {}, workers
         self.hosts = {name: Host(network) for name in [*SPEAKERS, "core", "first", "second", "customer"]}
-        inventory = from_page("inventory.toml").replace("= 101", f"= {install_table}")
-        links = tomllib.loads(inventory)["link"]
+        links = tomllib.loads(from_page("inventory.toml"))["link"]
         self.wire(links)
-        (network.folder / "inventory.txt").write_text(inventory)
         (network.folder / "map.json").write_text(json.dumps({
             "routers": [{"name": name} for name in [*SPEAKERS, "core"]],
             "links": [dict(zip("ab", link["name"]), cost=10) for link in links]}))
-        network.plantain("config", "generate", "map.json", "--inventory", "inventory.txt", "-o", ".",
-                         cwd=network.folder)
+        self.generate()
         self.routers = {name: network.adopt(name) for name in [*SPEAKERS, "core"]}
         for name, router in self.routers.items():
             if name in SPEAKERS:
-                self.run_from_page(name, "The host")
-            router.file.write_text(f"{router.file.read_text()}\n[timers]\n{timers}\n")
+                self.set_up(name)
+            text = re.sub("(?m)^workers = .*", f"workers = {workers}", router.file.read_text())
+            router.file.write_text(f"{text}\n[timers]\n{timers}\n")
             self.start(name)
         self.stations = {name: self.spawn(name, sys.executable, "-c", STATION, stdin=subprocess.PIPE,
                                           stdout=subprocess.PIPE) for name in ("first", "second", "customer")}
@@ -78,7 +76,18 @@ class Borders:
             self.tell_station(name, "")
         network.converge()
         for name in SPEAKERS:
-            wait_for(lambda: "iif pl0 unreachable" in self.hosts[name].sh("ip -6 rule"), "the rules")
+            self.wait_for_rules(name)
+
+    def generate(self, inventory=None, **options):
+        (self.network.folder / "inventory.txt").write_text(inventory or from_page("inventory.toml"))
+        return self.network.plantain("config", "generate", "map.json", "--inventory", "inventory.txt",
+                                     "-o", ".", cwd=self.network.folder, **options)
+
+    def set_up(self, name):
+        self.run_from_page(name, "The host")
+
+    def wait_for_rules(self, name):
+        wait_for(lambda: "lookup default" in self.hosts[name].sh("ip -6 rule"), "the rules")
 
     def wire(self, links):
         for host in self.hosts.values():
@@ -98,12 +107,13 @@ class Borders:
             addresses = CUSTOMER if name == "customer" else NEAR_NORTH + NEAR_SOUTH
             self.hosts[name].sh(";".join(f"ip address add {address} dev lo" for address in addresses))
 
-    def run_from_page(self, name, title):
+    def run_from_page(self, name, title, page=PAGE):
         """Returns the host's folder, where it ran."""
         folder = self.network.folder / name
         folder.mkdir(exist_ok=True)
         peers = " ".join(str(number) for other, number in SPEAKERS.items() if other != name)
-        self.hosts[name].sh(f"cd {folder}; n={SPEAKERS[name]}; peers='{peers}'\n{from_page(title)}")
+        script = from_page(title, page).replace("mode tap", "mode tap" + " multi_queue" * (self.workers > 1))
+        self.hosts[name].sh(f"cd {folder}; n={SPEAKERS[name]}; peers='{peers}'\n{script}")
         return folder
 
     def spawn(self, name, *command, **options):
@@ -129,10 +139,33 @@ class Borders:
     def set_norths_links(self, state):
         self.hosts["north"].sh(f"printf 'link set ns {state}\nlink set nc {state}\n' | ip -batch -")
 
-    def routes(self, name, table):
+    def routes(self, name, table="main"):
         listings = (self.hosts[name].sh(f"ip -json -{version} route show table all") for version in (4, 6))
         return [route for listing in listings for route in json.loads(listing)
-                if route.get("table") == str(table)]
+                if route.get("table", "main") == str(table)]
+
+    def installed(self, name):
+        """The metric of each route by the device that the router keeps, but for default routes."""
+        return sorted((route["dst"], route["metric"]) for route in self.routes(name)
+                      if route.get("protocol") == "112" and "gateway" in route and route["dst"] != "default")
+
+    def watch_routes(self, name):
+        """Returns a function that gives the changes to the main table since its last call."""
+        def changes():
+            nonlocal marks
+            marks += 1
+            mark = f"198.18.0.{marks}"
+            wait_for(lambda: self.hosts[name].sh(f"ip route add throw {mark} table 9; ip route flush table 9")
+                     or mark in notices.read_text(), "the monitor")
+            lines = [line for line in iter(reader.readline, "") if " table " not in line]
+            return [line for line in lines if not re.match("(Deleted )?fe80::/64", line)]
+
+        notices, marks = self.network.folder / f"{name}.notices", 0
+        with open(notices, "w") as file:
+            self.spawn(name, "ip", "-rcvbuf", "100000000", "monitor", "route", stdout=file)
+        reader = self.network.own(open(notices))
+        changes()
+        return changes
 
     def tell_station(self, name, line):
         print(line, file=self.stations[name].stdin, flush=True)

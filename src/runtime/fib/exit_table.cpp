@@ -1,4 +1,4 @@
-#include "core/forward/exit_table.hpp"
+#include "runtime/fib/exit_table.hpp"
 
 #include "common/base/invariant.hpp"
 #include "core/forward/prefix_keys.hpp"
@@ -15,28 +15,10 @@ bool any_within(const auto& tries, const IpPrefix& prefix, const auto& test) {
 
 }  // namespace
 
-bool has_kind(const Exits& exits, Exit::Kind kind) {
-  return std::ranges::count(exits, kind, &Exit::kind) != 0;
-}
-
 ExitTable::Match ExitTable::find(const IpAddress& address, unsigned limit) const {
   const auto& [v4, v6] = tries_;
   return address.family == IpFamily::kV4 ? match_of(v4.find(key_of<std::uint32_t>(address), limit))
                                          : match_of(v6.find(key_of<Ipv6Key>(address), limit));
-}
-
-bool ExitTable::has_own_exit(const IpAddress& address) const {
-  for (Match match = find(address); match.exits != nullptr; match = find(address, match.length)) {
-    if (has_kind(*match.exits, Exit::Kind::kOwn)) return true;
-  }
-  return find_in_main(address).is(Exit::Kind::kOwn);
-}
-
-bool ExitTable::leads_into_backbone(const IpPrefix& prefix) const {
-  const auto test = [this](const auto& claim) {
-    return has_kind(groups_[index_in(claim)].exits, Exit::Kind::kBackbone);
-  };
-  return any_within(tries_, prefix, test);
 }
 
 void ExitTable::list_within(const IpPrefix& prefix, std::vector<IpPrefix>& prefixes) const {
@@ -44,11 +26,6 @@ void ExitTable::list_within(const IpPrefix& prefix, std::vector<IpPrefix>& prefi
     prefixes.push_back(prefix_of(claim));
     return false;
   });
-}
-
-ExitTable::Match ExitTable::find_in_main(const IpAddress& address) const {
-  const Match match = main_ ? main_->find(address) : Match{};
-  return match.length > 0 ? match : Match{};
 }
 
 std::size_t ExitTable::size() const {
