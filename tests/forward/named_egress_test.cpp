@@ -13,11 +13,13 @@ const IpAddress kDestination{IpFamily::kV4, {203, 0, 113, 1}};
 // This is router 1, and router n is n away.
 struct NamedEgress : testing::Test {
   NamedEgress() {
-    for (int router = 2; router <= 5; ++router) routes[router] = {.port = PortNumber{1}, .distance = Cost(router)};
+    for (int router = 2; router <= 5; ++router)
+      routes[router] = {.port = PortNumber{1}, .distance = Cost(router)};
   }
 
   void flood(std::string_view prefix, std::initializer_list<int> owners, PrefixGroup group = {}) {
-    for (const int owner : owners) flooded.push_back({IpPrefix::parse(prefix).value(), RouterId(owner), group});
+    for (const int owner : owners)
+      flooded.push_back({IpPrefix::parse(prefix).value(), RouterId(owner), group});
   }
   PrefixTable table() const { return PrefixTable(flooded, RouterId{1}).with_owners(owners); }
   int egress(int named) const {

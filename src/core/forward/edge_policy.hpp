@@ -29,7 +29,8 @@ class EdgePolicy {
   struct Host {
     bool is_border = false;  // It names packets' egresses, and is handed whatever names it (rule T12).
     PrefixCover addresses;   // Known only while it takes its own packets back.
-    bool needs_guard = false;  // It does so only for the router's sake, and no other's packet may pass for one.
+    bool needs_guard =
+        false;  // It does so only for the router's sake, and no other's packet may pass for one.
   };
 
   EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries);

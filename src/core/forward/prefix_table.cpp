@@ -207,7 +207,8 @@ RouterId PrefixTable::egress_for(const IpAddress& destination, const RouteTable&
 }
 
 bool PrefixTable::is_sound(RouterId named, const RouteTable& routes) const {
-  return reaches(routes, named) && routes[raw(named)].distance < kSuspectPenalty && owners_->is_ordinary(named);
+  return reaches(routes, named) && routes[raw(named)].distance < kSuspectPenalty &&
+         owners_->is_ordinary(named);
 }
 
 // Rule T12. An owner of the same flooded prefix has said that it can stand in. A shorter prefix's owner may
@@ -220,7 +221,8 @@ RouterId PrefixTable::egress_for(const IpAddress& destination, const RouteTable&
   const auto claimed = in_family_of(destination, [&](const auto& family, auto key) {
     const auto* claim = family.all.find(key);
     while (claim != nullptr && claim->owner != named) claim = claim->is_first ? nullptr : claim - 1;
-    return claim != nullptr ? std::optional(std::pair(+claim->length, PrefixGroup{claim->group})) : std::nullopt;
+    return claim != nullptr ? std::optional(std::pair(+claim->length, PrefixGroup{claim->group}))
+                            : std::nullopt;
   });
   const PrefixOwners::Standing& standing = owners_->standing_of(named);
   if (standing.groups.withholding) return flooded;
@@ -253,8 +255,7 @@ PrefixTable::Way PrefixTable::way_by(const Claim* claim, const RouteTable& route
     if (state > kImpaired) continue;
     if (owner == self_) return {owner};
     const Cost cost = routes[raw(owner)].distance + (state == kActive ? 0 : kLastResortPenalty);
-    if (best.owner == RouterId::kNone || cost <= best.cost)
-      best = {owner, cost, state != kActive};
+    if (best.owner == RouterId::kNone || cost <= best.cost) best = {owner, cost, state != kActive};
   }
   return best;
 }

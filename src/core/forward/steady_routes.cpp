@@ -40,7 +40,8 @@ void SteadyRoutes::review(const IpPrefix& prefix, Instant now) {
   Route& route = present->second;
   if (!wanted) {
     // A network that its owner has withdrawn is left to shorter routes at once.
-    const bool is_meant = !is_single_address(prefix) && wanted_.has_started() && wanted_.can_reach(route.owner);
+    const bool is_meant =
+        !is_single_address(prefix) && wanted_.has_started() && wanted_.can_reach(route.owner);
     if (!is_meant && !has_lasted(prefix, std::nullopt, now)) return;
     routes_.erase(present);
   } else if (wanted->owner != RouterId::kNone && wanted->owner != route.owner) {

@@ -16,7 +16,6 @@
 #include "daemon/config/words.hpp"
 #include "daemon/history/event.hpp"
 #include "daemon/igp/igp_state.hpp"
-#include "core/forward/edge_policy.hpp"
 #include "runtime/fib/gateways.hpp"
 
 namespace plantain {

@@ -41,8 +41,7 @@ void fit_to_igp(const TomlTable& top, const IgpConfig& igp, RouterConfig& config
   if (!has_marker(config.router.id, igp))
     fail(top, "id", fmt::format("is too large for the markers of [igp], {}", to_string(igp.markers)));
   if (config.kernel != KernelSettings{})
-    fail(top, "kernel",
-         "install_table cannot be used together with [igp]; BGP goes on using the IGP");
+    fail(top, "kernel", "install_table cannot be used together with [igp]; BGP goes on using the IGP");
   if (!config.capture.destinations.empty())
     fail(top, "capture",
          "destinations cannot be used together with [igp], which captures what other routers own");

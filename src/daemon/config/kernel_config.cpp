@@ -39,11 +39,14 @@ std::string border_fault(const RouterConfig& config) {
            "docs/bgp.md says under \"Converting a border\"";
   }
   if (config.edge.source_check != SourceCheck::kOff) {
-    return "with install_table the router does not know BGP's customers. Filter their sources on the host, as "
+    return "with install_table the router does not know BGP's customers. Filter their sources on the host, "
+           "as "
            "docs/hosts.md says, and set source_check = \"off\"";
   }
-  if (config.advertise_table == kMainTable) return "advertise_table must differ from the main table, which BGP fills";
-  if (!config.access.tun_prefixes.empty()) return "install_table cannot be used together with access.tun_prefixes";
+  if (config.advertise_table == kMainTable)
+    return "advertise_table must differ from the main table, which BGP fills";
+  if (!config.access.tun_prefixes.empty())
+    return "install_table cannot be used together with access.tun_prefixes";
   return config.capture.is_on() ? "" : "with install_table, only what [capture] names enters the device";
 }
 

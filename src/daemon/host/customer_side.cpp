@@ -138,7 +138,8 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   if (tables.install_table && device_ && !installer_)
     installer_ = std::make_unique<TableInstaller>(device_, config.igp.has_value());
   std::optional<std::vector<IpPrefix>> captured_alone;
-  if (device_ && config.capture.is_on() && !tables.install_table) captured_alone = config.capture.destinations;
+  if (device_ && config.capture.is_on() && !tables.install_table)
+    captured_alone = config.capture.destinations;
   if (captured_alone && !follower_) follower_ = std::make_unique<TableFollower>(id_, device_);
   if (captured_alone != captured_alone_) follower_->follow(captured_alone);
   if (installer_) installer_->guard(id_, config.router.timers.dead);

@@ -60,8 +60,7 @@ class CustomerSide {
   std::shared_ptr<const EdgePolicy> policy_;
   std::vector<IpAddress> configured_icmp_sources_;
   Capture capture_;
-  std::optional<std::vector<IpPrefix>>
-      captured_alone_;  // Its destinations, unless BGP or an IGP decides.
+  std::optional<std::vector<IpPrefix>> captured_alone_;  // Its destinations, unless BGP or an IGP decides.
   KernelSettings kernel_;
   std::set<PortNumber> tunnelled_;
   bool leaves_routes_out_ = false;

@@ -85,7 +85,8 @@ int run_sentinel() try {
   if (!wait_for(std::not_fn(has_router), kLongestExit) || wait_for(has_router, last.order.grace)) return 0;
   withdraw(last, has_router);
   if (last.order.bypass != 0)
-    remove_routes(routers_routes(last.order.bypass, [](const FoundRoute& /*found*/) { return true; }), has_router);
+    remove_routes(routers_routes(last.order.bypass, [](const FoundRoute& /*found*/) { return true; }),
+                  has_router);
   return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s: %s\n", kSentinelName.data(), error.what());

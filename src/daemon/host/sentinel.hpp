@@ -1,5 +1,6 @@
 // A process that removes a router's installed routes when the router has ended or its whole process stands
-// still. A persistent device keeps them, and BGP, or a host whose firewall was reloaded, would go on using them.
+// still. A persistent device keeps them, and BGP, or a host whose firewall was reloaded, would go on using
+// them.
 #pragma once
 
 #include <sys/types.h>
@@ -22,8 +23,8 @@ class Sentinel {
     // Tables, or 0 for none.
     std::uint32_t installed = 0;
     std::uint32_t bypass = 0;  // It may have more throws than a router has time to remove as it ends.
-    Duration patience{};  // With a router that stands still,
-    Duration grace{};     // and for the successor of one that has ended.
+    Duration patience{};       // With a router that stands still,
+    Duration grace{};          // and for the successor of one that has ended.
   };
 
   // `routes_removed` is called on a thread of its own, in a router that has stood still.

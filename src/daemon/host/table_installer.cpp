@@ -13,8 +13,9 @@ void TableInstaller::avoid(std::shared_ptr<const DetourTest> is_detour) {
 // A border withdraws when the others would give it up.
 void TableInstaller::guard(RouterId router, Duration dead) {
   constexpr Duration kDelay = SteadyRoutes::kRemovalDelay;
-  sentinel_.guard(has_igp_ ? Sentinel::Order{capture_table_of(router), inward_bypass_of(router), CaptureLease::kLength}
-                           : Sentinel::Order{kMainTable, 0, dead + kDelay, kDelay});
+  sentinel_.guard(
+      has_igp_ ? Sentinel::Order{capture_table_of(router), inward_bypass_of(router), CaptureLease::kLength}
+               : Sentinel::Order{kMainTable, 0, dead + kDelay, kDelay});
 }
 
 // Most forwarding tables differ only in their paths, and wake nobody.

@@ -1,4 +1,5 @@
-// Keeps the backbone's prefixes in the host's table on a thread of its own, so that a withdrawal waits for no reading of a large table.
+// Keeps the backbone's prefixes in the host's table on a thread of its own, so that a withdrawal waits for no
+// reading of a large table.
 #pragma once
 
 #include "daemon/host/sentinel.hpp"

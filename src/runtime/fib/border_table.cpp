@@ -22,7 +22,8 @@ constexpr std::uint32_t kShifts = 4;
 
 std::vector<FoundRoute> routes_by(int device, const RouteTest& is_picked) {
   return routers_routes(
-      kMainTable, [&](const FoundRoute& found) { return found.route.interface == device && is_picked(found); },
+      kMainTable,
+      [&](const FoundRoute& found) { return found.route.interface == device && is_picked(found); },
       RTN_UNICAST);
 }
 
@@ -43,7 +44,8 @@ BorderTable::BorderTable(int device)
     : device_(device), gateways_(device), installed_(kMainTable, device), flushes_(device) {
   installed_.share_table();
   const Instant now = Instant::clock::now();
-  for (const auto& [table, prefix, route] : routes_by(device, [](const FoundRoute& /*found*/) { return true; })) {
+  for (const auto& [table, prefix, route] :
+       routes_by(device, [](const FoundRoute& /*found*/) { return true; })) {
     const RouterId owner = router_named_by(route.gateway);
     gateways_.provide(owner, prefix.address.family);
     routes_.adopt(prefix, {route.metric, owner}, now);
@@ -97,11 +99,11 @@ void BorderTable::place(const IpPrefix& prefix, Instant now) {
     route != nullptr ? quick_returns_.note_addition(prefix, now) : quick_returns_.note_removal(prefix, now);
   if (route == nullptr) return installed_.set(prefix, std::nullopt);
   const bool is_default = prefix.length == 0;
-  installed_.set(prefix,
-                 WrittenRoute{is_default ? kDefaultRouteMetric
-                                         : route->metric + metric_shift_ + quick_returns_.is_raised(prefix),
-                              device_,
-                              gateways_.provide(is_default ? RouterId::kNone : route->owner, prefix.address.family)});
+  installed_.set(
+      prefix,
+      WrittenRoute{
+          is_default ? kDefaultRouteMetric : route->metric + metric_shift_ + quick_returns_.is_raised(prefix),
+          device_, gateways_.provide(is_default ? RouterId::kNone : route->owner, prefix.address.family)});
 }
 
 void fence_single_addresses(int device, const std::function<bool()>& is_called_off) {

@@ -92,20 +92,21 @@ FoundRules routers_rules() {
     }
     const std::uint32_t shortest =
         attributes[FRA_SUPPRESS_PREFIXLEN] != nullptr ? attributes.word(FRA_SUPPRESS_PREFIXLEN) + 1 : 0;
-    found.rules[selector].push_back({attributes.word(FRA_TABLE), shortest, attributes.word(FRA_SUPPRESS_IFGROUP)});
+    found.rules[selector].push_back(
+        {attributes.word(FRA_TABLE), shortest, attributes.word(FRA_SUPPRESS_IFGROUP)});
   });
   if (!is_whole) throw std::runtime_error("the host's rules changed while they were read");
   return found;
 }
 
 void change_rule(int type, const Selector& selector, const Lookup& lookup) {
-  Request request(
-      type, NLM_F_ACK | (type == RTM_NEWRULE ? NLM_F_CREATE : 0),
-      fib_rule_hdr{.family = number_of(selector.family),
-                   .src_len = std::uint8_t(selector.source ? selector.source->bits() : 0),
-                   .action = std::uint8_t(lookup.table != 0 ? FR_ACT_TO_TBL : FR_ACT_GOTO)});
+  Request request(type, NLM_F_ACK | (type == RTM_NEWRULE ? NLM_F_CREATE : 0),
+                  fib_rule_hdr{.family = number_of(selector.family),
+                               .src_len = std::uint8_t(selector.source ? selector.source->bits() : 0),
+                               .action = std::uint8_t(lookup.table != 0 ? FR_ACT_TO_TBL : FR_ACT_GOTO)});
   nl_msg* const message = request.message();
-  require(nla_put_u32(message, FRA_PRIORITY, selector.turn == Selector::Turn::kAfterMain ? kLastPriority : kPriority));
+  require(nla_put_u32(message, FRA_PRIORITY,
+                      selector.turn == Selector::Turn::kAfterMain ? kLastPriority : kPriority));
   require(nla_put_u8(message, FRA_PROTOCOL, kCaptureProtocol));
   require(nla_put_u32(message, FRA_TABLE, lookup.table));
   if (lookup.table == 0) require(nla_put_u32(message, FRA_GOTO, kLastPriority));
@@ -128,7 +129,8 @@ void change_rule(int type, const Selector& selector, const Lookup& lookup) {
 
 // The host owes errors, such as "too big", about what it forwards from the device. It routes them before it
 // chooses their source.
-std::set<Selector> selectors_for(const CaptureSettings& settings, const std::set<IpPrefix>& destinations, bool is_border) {
+std::set<Selector> selectors_for(const CaptureSettings& settings, const std::set<IpPrefix>& destinations,
+                                 bool is_border) {
   std::set<IpFamily> families;
   for (const IpPrefix& prefix : destinations) families.insert(prefix.address.family);
   std::set<Selector> selectors;
@@ -204,7 +206,9 @@ bool is_running(RouterId router) {
 bool keep_lookups(const Selector& selector, std::vector<Lookup> found, std::vector<Lookup> wanted,
                   bool is_overtaken, RouterId router, const std::function<bool(RouterId)>& is_respected) {
   const auto is_own = [router](const Lookup& lookup) { return is_table_of(router, lookup.table); };
-  const auto is_anothers = [&](const Lookup& lookup) { return !is_own(lookup) && router_of(lookup) != RouterId::kNone; };
+  const auto is_anothers = [&](const Lookup& lookup) {
+    return !is_own(lookup) && router_of(lookup) != RouterId::kNone;
+  };
   const bool is_shared = std::ranges::any_of(
       found, [&](const Lookup& lookup) { return is_anothers(lookup) && is_respected(router_of(lookup)); });
   if (is_shared && !is_own(found.front())) std::erase(wanted, Lookup{inward_bypass_of(router)});
@@ -309,7 +313,8 @@ void Capture::remove_stray_routes(int device) const {
     const bool is_by_device = found.route.interface == device;
     if (is_table_of(router_, found.table))
       return tables_.is_border() || (found.table == capture_table_of(router_) && !is_by_device);
-    return found.table != tables_.install_table && (is_by_device || found.route == WrittenRoute{kFenceMetric});
+    return found.table != tables_.install_table &&
+           (is_by_device || found.route == WrittenRoute{kFenceMetric});
   }));
 }
 
@@ -326,7 +331,7 @@ void Capture::look_at_circuits(std::vector<std::string>& circuits) {
     }
     if (found->second.has_master)
       warnings_.insert("the circuit " + circuit +
-                            " is in a bridge, bond or VRF, which routes its packets; capture that instead");
+                       " is in a bridge, bond or VRF, which routes its packets; capture that instead");
     circuit = found->second.own_name;
   }
 }
@@ -354,8 +359,9 @@ void Capture::keep(int device) {
   Rules rules;
   for (Selector selector : selectors_for(wanted, destinations, is_border)) {
     selector.is_unmarked = is_beside_igp() || selector.source;
-    rules[selector] = is_border ? std::vector<Lookup>{{kMainTable}}
-                                : std::vector<Lookup>{{inward_bypass_of(router_)}, kHostsOwnNetworks, {own_table}};
+    rules[selector] = is_border
+                          ? std::vector<Lookup>{{kMainTable}}
+                          : std::vector<Lookup>{{inward_bypass_of(router_)}, kHostsOwnNetworks, {own_table}};
   }
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
     if (is_border && (family == IpFamily::kV4 || interface->has_ipv6))

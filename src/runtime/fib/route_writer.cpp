@@ -27,7 +27,8 @@ std::uint8_t type_of(const WrittenRoute& route) {
 
 // IPv6 lists a route that leads nowhere as one by the loopback interface.
 WrittenRoute as_written(const KernelRoute& found) {
-  if (!found.is_unicast || found.next_hops.empty()) return {.metric = found.metric, .is_throw = found.is_throw};
+  if (!found.is_unicast || found.next_hops.empty())
+    return {.metric = found.metric, .is_throw = found.is_throw};
   return {found.metric, found.next_hops.front().interface, found.next_hops.front().gateway};
 }
 
@@ -104,8 +105,8 @@ void RouteWriter::set(const IpPrefix& prefix, std::optional<WrittenRoute> route)
 
 std::vector<IpPrefix> RouteWriter::prefixes_within(const IpPrefix& outer) const {
   std::vector<IpPrefix> prefixes;
-  for (auto next = entries_.lower_bound(outer);
-       next != entries_.end() && outer.contains(next->first.address); ++next)
+  for (auto next = entries_.lower_bound(outer); next != entries_.end() && outer.contains(next->first.address);
+       ++next)
     prefixes.push_back(next->first);
   return prefixes;
 }

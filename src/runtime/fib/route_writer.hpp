@@ -104,7 +104,8 @@ using RouteTest = std::function<bool(const FoundRoute&)>;
 // stands for all.
 std::vector<FoundRoute> routers_routes(std::uint32_t from, const RouteTest& is_picked, std::uint8_t type = 0);
 // It asks `is_called_off` before each few.
-void remove_routes(const std::vector<FoundRoute>& routes, const std::function<bool()>& is_called_off = nullptr);
+void remove_routes(const std::vector<FoundRoute>& routes,
+                   const std::function<bool()>& is_called_off = nullptr);
 // Those by a device, which Linux picks out quickly among many throws.
 void remove_routers_routes_by(int device, std::uint32_t from,
                               const std::function<bool()>& is_called_off = nullptr);

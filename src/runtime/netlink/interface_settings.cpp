@@ -29,7 +29,7 @@ std::map<std::string, NamedInterface> interfaces_by_name() {
   require(nla_put_u32(request.message(), IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS));
   request.run([&](const nlmsghdr& message) {
     const Attributes attributes(message, sizeof(ifinfomsg));
-    const NamedInterface interface{attributes.text(IFLA_IFNAME), attributes.word(IFLA_MASTER) != 0};
+    const NamedInterface interface { attributes.text(IFLA_IFNAME), attributes.word(IFLA_MASTER) != 0 };
     names[interface.own_name] = interface;
     const nlattr* const list = nla_find(nlmsg_attrdata(&message, sizeof(ifinfomsg)),
                                         nlmsg_attrlen(&message, sizeof(ifinfomsg)), IFLA_PROP_LIST);

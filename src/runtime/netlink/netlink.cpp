@@ -100,13 +100,12 @@ void add_next_hop(RouteMessage& message, const KernelRoute& route, const rtnexth
   if (v4) add_to_identity(owner, bytes_of(hop.rtnh_hops << 8 | (hop.rtnh_flags & RTNH_F_ONLINK)));
   owner.shares_load &= attributes[RTA_GATEWAY] != nullptr;
   if (hop.rtnh_ifindex == 0) return;
-  owner.next_hops.push_back(
-      {.interface = hop.rtnh_ifindex,
-       .gateway = gateway_in(attributes, message.prefix.address.family),
-       .extra_weight = hop.rtnh_hops,
-       .is_dead = v4 && is_dumped && (hop.rtnh_flags & RTNH_F_DEAD) != 0,
-       .has_ipv6_gateway = attributes[RTA_VIA] != nullptr,
-       .is_linkdown = !v4 && (hop.rtnh_flags & RTNH_F_LINKDOWN) != 0});
+  owner.next_hops.push_back({.interface = hop.rtnh_ifindex,
+                             .gateway = gateway_in(attributes, message.prefix.address.family),
+                             .extra_weight = hop.rtnh_hops,
+                             .is_dead = v4 && is_dumped && (hop.rtnh_flags & RTNH_F_DEAD) != 0,
+                             .has_ipv6_gateway = attributes[RTA_VIA] != nullptr,
+                             .is_linkdown = !v4 && (hop.rtnh_flags & RTNH_F_LINKDOWN) != 0});
 }
 
 // But for its next hops.

@@ -42,7 +42,8 @@ std::string cause_of(int error, const std::string& name, DeviceKind kind, bool i
   if (!found) return error == EPERM ? ": making it needs CAP_NET_ADMIN" : "";
   if (kind == DeviceKind::kTap && !found->is_tap)
     return ": install_table needs a TAP device; delete that interface, and run `ip tuntap add mode tap`";
-  if (kind == DeviceKind::kTun && (!found->is_tun || found->is_tap)) return ": that interface is not a TUN device (`ip tuntap add mode tun` makes one)";
+  if (kind == DeviceKind::kTun && (!found->is_tun || found->is_tap))
+    return ": that interface is not a TUN device (`ip tuntap add mode tun` makes one)";
   if (found->is_multi_queue != is_one_of_several) {
     return is_one_of_several ? ": it was made without multi_queue, which several workers need"
                              : ": it was made with multi_queue, which is only for several workers";
@@ -51,7 +52,8 @@ std::string cause_of(int error, const std::string& name, DeviceKind kind, bool i
   return error == EPERM ? ": it belongs to another user or group" : "";
 }
 
-FileDescriptor open_queue(const std::string& name, DeviceKind kind, bool is_one_of_several, int queue_length) {
+FileDescriptor open_queue(const std::string& name, DeviceKind kind, bool is_one_of_several,
+                          int queue_length) {
   const std::string failure = "cannot open the TUN device " + name;
   if (name.empty() || name.size() >= IFNAMSIZ)
     throw std::system_error(ENAMETOOLONG, std::generic_category(), failure);
@@ -59,7 +61,8 @@ FileDescriptor open_queue(const std::string& name, DeviceKind kind, bool is_one_
       checked(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), failure + ": /dev/net/tun"));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = (kind == DeviceKind::kTap ? IFF_TAP : IFF_TUN) | IFF_NO_PI | IFF_VNET_HDR | (is_one_of_several ? IFF_MULTI_QUEUE : 0);
+  request.ifr_flags = (kind == DeviceKind::kTap ? IFF_TAP : IFF_TUN) | IFF_NO_PI | IFF_VNET_HDR |
+                      (is_one_of_several ? IFF_MULTI_QUEUE : 0);
   if (::ioctl(queue.get(), TUNSETIFF, &request) < 0) {
     const int error = errno;
     throw std::system_error(error, std::generic_category(),

@@ -1,5 +1,5 @@
-// A router's TUN or TAP device, with a queue for each worker. One thread watches it and, if it is deleted, opens it
-// again; the workers then find their new queues waiting.
+// A router's TUN or TAP device, with a queue for each worker. One thread watches it and, if it is deleted,
+// opens it again; the workers then find their new queues waiting.
 #pragma once
 
 #include <atomic>

@@ -61,9 +61,10 @@ Code steer_ipv6() {
 }  // namespace
 
 FileDescriptor load_steering_program(std::int32_t ip_start) {
-  const Code code = joined({with_register(BPF_MOV, kPacket, kArgument), with_number(BPF_MOV, kHash, 0),
-                            with_number(BPF_MOV, kOffset, ip_start), read(BPF_B, 0), with_number(BPF_RSH, kValue, 4),
-                            if_equal(kValue, 4, steer_ipv4()), steer_ipv6()});
+  const Code code =
+      joined({with_register(BPF_MOV, kPacket, kArgument), with_number(BPF_MOV, kHash, 0),
+              with_number(BPF_MOV, kOffset, ip_start), read(BPF_B, 0), with_number(BPF_RSH, kValue, 4),
+              if_equal(kValue, 4, steer_ipv4()), steer_ipv6()});
   return load_program(code);
 }
 

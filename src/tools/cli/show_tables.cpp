@@ -99,7 +99,8 @@ std::string status_table(const Json& status) {
   if (status.value("prefixes_withheld", false)) table.add_row({"prefixes", "withheld"});
   if (status.value("prefixes_drained", false)) table.add_row({"prefixes", "drained"});
   if (const Json found = status.value("install_table", Json()); !found.is_null())
-    table.add_row({"install_table", fmt::format("{}, with {} routes", cell(found.at("table")), cell(found.at("routes")))});
+    table.add_row({"install_table",
+                   fmt::format("{}, with {} routes", cell(found.at("table")), cell(found.at("routes")))});
   if (status.value("routes_refused", 0) != 0)
     table.add_row(
         {"ALARM", fmt::format("the kernel refuses {} routes; the log says why", field("routes_refused"))});

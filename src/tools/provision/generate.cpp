@@ -393,7 +393,8 @@ void apply_other_settings(const Topology& topology, const NumberedTopology& numb
     convert_border(draft.config);
     for (const KernelKey& key : kKernelKeys) draft.given.router.erase({"kernel", key.name});
     draft.given.router.erase({"capture", "destinations"});
-    if (const std::string fault = border_fault(draft.config); !fault.empty()) throw InputError(draft.file, fault);
+    if (const std::string fault = border_fault(draft.config); !fault.empty())
+      throw InputError(draft.file, fault);
   }
 }
 

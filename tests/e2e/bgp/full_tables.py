@@ -11,14 +11,14 @@ import pytest
 
 from borders import CUSTOMER, NEAR_NORTH, Borders
 from routers import wait_for
-from test_bgp_tables import DEFAULT, GATEWAYS, INTERNET, leaves_by, route
-from test_capture import wait_for_ping
+from test_bgp_example import BIRD, FRR, restart, stall, wait_until_all_is_well, with_bgp
+from test_bgp_tables import GATEWAYS, INTERNET, leaves_by, route, with_upstreams
 from test_prefix_groups import border_with_circuits, known_at, start_with
+from test_wrong_exits import enter_at_south
 
 pytestmark = [pytest.mark.root, pytest.mark.big]
 
 IPV4_ROUTES, IPV6_ROUTES = 1_200_000, 250_000
-ALL_ROUTES = IPV4_ROUTES + IPV6_ROUTES + 4
 EXITS = ("north", "second")
 # Passes a file's lines to `ip`, 5,000 a second, until its own input ends. Then prints its real rate.
 CHURN = """
@@ -52,49 +52,35 @@ def route_line(number, turn=0):
     first = 11 + (block >> 16)
     prefix = (f"2a00:{index >> 4 & 0xffff:x}:{(index & 15) << 2:x}::/{48 - shorter}" if is_ipv6 else
               f"{first + (first >= 127)}.{block >> 8 & 255}.{block & 255}.0/{24 - shorter}")
-    return f"route replace {prefix} via {GATEWAYS[EXITS[(number // 3 + turn) % 2]][is_ipv6]} table 102\n"
+    return f"route replace {prefix} via {GATEWAYS[EXITS[(number // 3 + turn) % 2]][is_ipv6]}\n"
+
+
+def lost_during(borders, change, count=800):
+    """Of the customer's packets, a thousand a second."""
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        counts = pool.submit(borders.send, "customer", CUSTOMER[0], NEAR_NORTH[0], count=count, patience=0.5)
+        time.sleep(0.3)
+        change()
+    return count - sum(counts.result().values())
 
 
 def fail_north(borders):
-    """The milliseconds' worth of lost packets, and those until north's route is withdrawn."""
     leaves_by(borders, "first", versions=1)
-    with concurrent.futures.ThreadPoolExecutor() as pool:
-        counts = pool.submit(borders.send, "customer", CUSTOMER[0], NEAR_NORTH[0], count=800, patience=0.3)
-        time.sleep(0.3)
-        start = time.monotonic()
-        borders.hosts["core"].sh("ip link set nc down")
-        while borders.hosts["south"].run("ip", "route", "show", "10.255.0.1", "table", "101"):
-            assert time.monotonic() < start + 5
-        withdrawal = round(1000 * (time.monotonic() - start))
+    lost = lost_during(borders, lambda: borders.hosts["core"].sh("ip link set nc down"))
     borders.hosts["core"].sh("ip link set nc up")
-    return 800 - sum(counts.result().values()), withdrawal
+    return lost
 
 
-def has_all(router):
-    status = router.ask("status")
-    return status["idle"] and status["follow_table"]["routes"] == ALL_ROUTES
-
-
-def restart_south(borders):
-    south = borders.routers["south"]
-    south.stop()
-    assert not borders.hosts["south"].sh("ip route show table 101")
-    start = time.monotonic()
-    borders.start("south")
-    wait_for(lambda: has_all(south), "the table to be read")
-    took = time.monotonic() - start
-    with open(f"/proc/{south.process.pid}/statm") as pages:
-        print(f"read in {took:.1f} s, into {int(pages.read().split()[1]) >> 8} MiB")
-    return took
+def resident_mib(router):
+    with open(f"/proc/{router.process.pid}/statm") as pages:
+        return round(int(pages.read().split()[1]) / 256, 1)
 
 
 @contextlib.contextmanager
 def churn(borders):
     """50,000 routes keep changing their exits, and a fifth of them come and go."""
     there, back = (borders.network.folder / name for name in ("there-and-back", "back"))
-    defaults = "".join(f"route replace {prefix} via {gateway} table 102 metric 32\n"
-                       for prefix, gateway in zip(DEFAULT, GATEWAYS["second"]))
-    back.write_text(defaults + "".join(map(route_line, range(50_000))))
+    back.write_text("".join(map(route_line, range(50_000))))
     changes = (route_line(number, 1) if number % 5 else route_line(number).replace("replace", "del")
                for number in range(50_000))
     there.write_text("".join(changes) + back.read_text())
@@ -103,7 +89,6 @@ def churn(borders):
     yield
     print("updates a second:", round(float(churner.communicate()[0])))
     borders.hosts["south"].run("ip", "-batch", back)
-    wait_for(lambda: has_all(borders.routers["south"]), "the last updates", timeout=1)
 
 
 def count_arrivals(host):
@@ -114,73 +99,76 @@ def count_arrivals(host):
 
 
 def start_under_traffic(borders):
-    """North's packets may take neither south's default route nor the shorter prefixes that edge floods."""
-    south = borders.routers["south"]
-    shorter = "128.0.0.0/3", "2a00:4000::/18"
-    route(borders, "north", shorter, "first")  # These stand for the longer routes that north would have.
-    borders.add_prefixes("edge", *shorter)
+    """Returns the seconds until a thousand of north's destinations of each IP version are served."""
     lines = "".join(map(route_line, range(50_000, 70_000)))
-    crowds = {f"IPv{version}": [source, last, *re.findall(rf"(\S+)/{length} via {gateway}", lines)[:999]]
-              for version, length, source, last, gateway
-              in zip((4, 6), (24, 48), CUSTOMER, NEAR_NORTH, GATEWAYS["north"])}
-    right, *wrong = (count_arrivals(borders.hosts[name]) for name in ("first", "second", "edge"))
-    south.stop()
-    start, served, lost_later = time.monotonic(), {}, 0
-    borders.start("south")
-    while len(served) < 2 or not south.ask("status")["idle"]:
-        for version, addresses in crowds.items():
-            before = right()
-            borders.hosts["customer"].run(sys.executable, "-c", SPRAY, *addresses)
-            assert [count() for count in wrong] == [0, 0], f"after {time.monotonic() - start:.1f} s"
-            if version in served:
-                lost_later += before + 1000 - right()
-            elif right() == before + 1000:
-                served[version] = round(time.monotonic() - start, 1)
-        assert time.monotonic() < start + (400 if len(served) == 2 else 10), served
-    print(f"a start under churn: all served after {served} s, {lost_later} lost or late after that,",
-          f"converged after {time.monotonic() - start:.1f} s")
-    assert south.ask("status")["follow_table"]["routes"] >= ALL_ROUTES - 10_000  # Those that come and go.
-    assert lost_later == 0
-
-
-def restart_edge(borders):
-    """The seconds until its host reaches south's."""
-    borders.routers["edge"].stop()
+    crowds = [[source, last, *re.findall(rf"(\S+)/{length} via {gateway}", lines)[:999]]
+              for length, source, last, gateway in zip((24, 48), CUSTOMER, NEAR_NORTH, GATEWAYS["north"])]
+    right, wrong = (count_arrivals(borders.hosts[name]) for name in ("first", "second"))
+    borders.routers["south"].stop()
     start = time.monotonic()
-    borders.start("edge")
-    wait_for_ping(borders.hosts["edge"], "10.255.0.3", "10.255.0.2")
-    return time.monotonic() - start
+    borders.start("south")
+    wait_for(lambda: borders.routers["south"].route_to(borders.routers["north"]), "a way to north")
+    took = time.monotonic() - start
+    for addresses in crowds:
+        borders.hosts["customer"].run(sys.executable, "-c", SPRAY, *addresses)
+    assert (right(), wrong()) == (2000, 0)
+    return round(took, 2)
 
 
-def test_a_full_table_loads_in_ten_seconds_and_its_churn_delays_no_reroute(network):
-    borders = Borders(network, timers="")
+def test_a_full_table_costs_the_router_nothing_and_its_churn_delays_no_reroute(network):
+    borders = with_upstreams(Borders(network, timers=""))
     south, host = borders.routers["south"], borders.hosts["south"]
     host.sh("ip link set ns down")  # So that one cut is enough.
-    borders.hosts["customer"].sh("ip route add default via 172.17.2.1; ip route add default via fd00:17:2::1")
-    route(borders, "north", DEFAULT, "first")
+    enter_at_south(borders)
     route(borders, "south", INTERNET, "north")
-    route(borders, "south", DEFAULT, "second")
-    print("lost and withdrawn (ms), small table:", [fail_north(borders) for _ in range(3)])
+    print("small table: lost", [fail_north(borders) for _ in range(3)], "in", resident_mib(south), "MiB")
 
     with open(network.folder / "routes", "w") as file:
         file.writelines(map(route_line, range(IPV4_ROUTES + IPV6_ROUTES)))
-    start = time.monotonic()
     host.run("ip", "-batch", network.folder / "routes")
-    written = time.monotonic()
-    wait_for(lambda: has_all(south), "the routes", timeout=10)
-    print(f"written in {written - start:.1f} s, and followed {time.monotonic() - written:.2f} s later")
-    assert restart_south(borders) < 10
-    assert restart_edge(borders) < 2
-
     with churn(borders):
         outages = [fail_north(borders) for _ in range(5)]
-    print("lost and withdrawn (ms), full table under churn:", outages)
-    assert all(statistics.median(each) < 100 for each in zip(*outages))
-    assert sum(entry["prefix_count"] for entry in borders.routers["core"].ask("database")) == 6
-    with churn(borders):
-        start_under_traffic(borders)
-    in_kernel = int(host.sh("ip route show table 102 via 10.255.0.1 | wc -l"))
-    wait_for(lambda: south.ask("exits")[0]["prefixes"] == in_kernel, "the last updates", timeout=1)
+        print("full table under churn: lost", outages, "in", resident_mib(south), "MiB")
+        network.converge()
+        print("a restart: served after", start_under_traffic(borders), "s")
+    assert statistics.median(outages) <= 10 and resident_mib(south) < 20
+
+
+def with_table(text, name):
+    """The first upstream's paths are the shorter."""
+    path = "{ bgp_path.prepend(64502); }" * (name == "second")
+    tables = ([f"{16 + (n >> 16)}.{n >> 8 & 255}.{n & 255}.0/24" for n in range(160_000)],
+              [f"2a00:{n + 1:x}::/32" for n in range(40_000)])
+    return text + "".join(f"protocol static {{ {family};" + "".join(f"route {net} blackhole {path};\n" for net in nets)
+                          + "}\n" for family, nets in zip(("ipv4", "ipv6"), tables) if name != "customer")
+
+
+@pytest.mark.parametrize("kind", [BIRD, FRR], ids=["bird", "frr"])
+def test_bgp_keeps_200_000_routes_through_restarts_and_stalls(network, kind):
+    def count_changes():
+        count = 0
+        while more := time.sleep(4) or len(changes()):
+            count += more
+        return count
+
+    borders = with_bgp(Borders(network, timers=""), kind, edit=with_table)
+    wait_for(lambda: time.sleep(1) or int(borders.hosts["edge"].sh("ip route | grep -c 240.112.0.1")) > 160_000,
+             "the table", 300)
+    changes = borders.watch_routes("edge")
+    count_changes()
+    wait_until_all_is_well(borders)
+    counts = []
+    for name in "edge", "north":
+        for title, fault in [("restarts", lambda: restart(borders, name, "stop", 0)),
+                             ("is killed and started", lambda: restart(borders, name, "kill", 0)),
+                             ("stalls", lambda: stall(borders, name, 2 if name == "edge" else 1.2))]:
+            lost = lost_during(borders, fault, 3000)
+            counts.append(count_changes())
+            print(f"{name} {title}: lost {lost}, {counts[-1]} route changes")
+    lost = lost_during(borders, lambda: borders.set_norths_links("down"), 12_000)
+    print(f"north is cut off: lost {lost}, {count_changes()} route changes;",
+          f"edge has {resident_mib(borders.routers['edge'])} MiB")
+    assert not any(counts) and lost <= 10
 
 
 def test_an_owner_that_reads_for_over_ten_seconds_leaves_nothing_to_a_default_route(network):

@@ -51,11 +51,11 @@ def start_speaker(borders, name, kind, page=PAGE):
     borders.speakers[name] = speaker(borders.network, borders.hosts[name], text)
 
 
-def with_bgp(borders, kind, page=PAGE):
+def with_bgp(borders, kind, page=PAGE, edit=lambda text, name: text):
     for name in SPEAKERS:
         start_speaker(borders, name, kind, page)
     for name, number in ("first", 64501), ("second", 64502), ("customer", 64510):
-        Bird(borders.network, borders.hosts[name], neighbors_config(name, number))
+        Bird(borders.network, borders.hosts[name], edit(neighbors_config(name, number), name))
     return borders
 
 
@@ -298,15 +298,15 @@ def test_frr_does_not_take_a_costed_out_border_for_the_nearest(borders):
              "the default route by south")
 
 
-def restart(borders, name, end):
+def restart(borders, name, end, seconds=0.3):
     getattr(borders.routers[name], end)()
-    time.sleep(0.3)
+    time.sleep(seconds)
     borders.start(name)
 
 
-def stall(borders, name):
+def stall(borders, name, seconds=1.2):
     borders.routers[name].pause()
-    time.sleep(1.2)
+    time.sleep(seconds)
     borders.routers[name].process.send_signal(signal.SIGCONT)
 
 

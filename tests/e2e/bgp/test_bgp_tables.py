@@ -126,6 +126,7 @@ def test_a_failed_exits_packets_take_the_other_route_though_no_table_changes(bor
 def test_borders_whose_tables_disagree_send_nothing_back(borders):
     for name, via in ("edge", "north"), ("north", "south"), ("south", "north"):
         route(borders, name, INTERNET, via)
+    route(borders, "north", CUSTOMERS, "edge")
     leaves_by(borders, "first")
     route(borders, "north", DEFAULT, "first", verb="del")
     borders.hosts["north"].sh("ip route del default table 103; ip -6 route del default table 103")
@@ -142,6 +143,7 @@ def test_asymmetric_tcp_passes_a_loose_reverse_path_filter(borders):
         route(borders, name, prefixes, via)
         borders.hosts[name].sh("sysctl -qw net.ipv4.conf.all.rp_filter=2")
     route(borders, "south", DEFAULT, "second", verb="del")
+    borders.hosts["south"].sh("ip route flush table 103")
     borders.hosts["customer"].sh("ip route replace default via 172.17.2.1")
     leaves_by(borders, "first")
     borders.transfer_by_tcp()
@@ -171,7 +173,7 @@ def test_next_hop_objects_multipath_and_ipv6_gateways_are_followed(borders):
 
 def test_show_paths_answers_with_the_exit_that_linux_chooses(borders):
     def exit_of(name, address):
-        return borders.routers[name].json("show", "paths", address)["router"]["name"]
+        return borders.routers[name].json("show", "paths", address)["destination"]["name"]
 
     route(borders, "edge", INTERNET, "north")
     for near_north, near_south in zip(NEAR_NORTH, NEAR_SOUTH):

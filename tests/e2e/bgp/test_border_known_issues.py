@@ -3,14 +3,24 @@ import time
 
 import pytest
 
+from borders import CUSTOMER, NEAR_NORTH
 from customers import Customer, ip_packet
 from known_issues import expect_owed, known_issue
 from routers import wait_for
+from test_bgp_tables import GATEWAYS, INTERNET, borders, leaves_by
 from test_capture import SHARE_A_NEXT_HOP, site, way_after
 from test_links_through_the_network import tunnelled_link
 
 pytestmark = pytest.mark.root
-__all__ = ["site"]
+__all__ = ["borders", "site"]
+
+
+@known_issue("Linux judges a rule's suppress_ifgroup by an IPv4 route's first next hop")
+def test_a_route_may_list_an_own_exit_before_another_border(borders):
+    leaves_by(borders, "second")
+    borders.hosts["south"].sh(f"sysctl -qw net.ipv4.fib_multipath_hash_policy=1; ip route add {INTERNET[0]} "
+                              f"nexthop via 172.16.2.2 nexthop via {GATEWAYS['north'][0]}")
+    expect_owed(borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1) == {"second": 40}, True, False)
 
 
 @known_issue("the router can neither read the tunnel's packets nor ask where it ends")

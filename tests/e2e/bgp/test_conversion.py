@@ -44,7 +44,7 @@ def convert(borders, name, kind):
         process.wait()
     router.bin_dir = None
     router.launch(wrapper=borders.hosts[name].wrapper)
-    assert router.process.wait() == 2 and "mode tap" in router.log()
+    assert router.process.wait() == 1 and "mode tap" in router.log()
     borders.run_from_page(name, "Converting")
     Borders.set_up(borders, name)
     borders.start(name)

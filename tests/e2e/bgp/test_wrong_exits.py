@@ -202,10 +202,9 @@ def test_a_route_may_share_its_flows_between_an_own_exit_and_another_border(bord
     leaves_by(borders, "second")
     host = borders.hosts["south"]
     host.sh("sysctl -qw net.ipv4.fib_multipath_hash_policy=1")
-    for hops in ("172.16.2.2", GATEWAYS["north"][0]), (GATEWAYS["north"][0], "172.16.2.2"):
-        host.sh(f"ip route replace {INTERNET[0]} nexthop via {hops[0]} nexthop via {hops[1]}")
-        assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1) == {"second": 40}
-        assert borders.routers["south"].counter("drops", "handed_back") == 0
+    host.sh(f"ip route add {INTERNET[0]} nexthop via {GATEWAYS['north'][0]} nexthop via 172.16.2.2")
+    assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0]) == {"second": 40}
+    assert borders.routers["south"].counter("drops", "handed_back") == 0
     host.sh(f"ip route add blackhole {NEAR_NORTH[0]}")
     assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=0.3) == {}
 

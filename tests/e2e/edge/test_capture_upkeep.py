@@ -78,7 +78,8 @@ def test_the_hosts_own_packets_reach_its_own_exit_and_no_others_pass_for_them(ne
     host, upstream = site.hosts[0], Host(network)
     host.sh("sysctl -qw net.ipv4.conf.all.rp_filter=2")
     host.wire(upstream, "up1", "198.51.100.0/31", "198.51.100.1/31")
-    upstream.sh("ip address add 203.0.113.1/32 dev lo; ip route add default via 198.51.100.0")
+    upstream.sh("ip address add 203.0.113.1/32 dev lo; ip route add default via 198.51.100.0;"
+                "sysctl -qw net.ipv4.conf.all.arp_announce=2")
     site.a.stop()
     host.sh("ip route add default via 198.51.100.1 table 103; ip route del default;"
             "ip tuntap add pl0 mode tap; ip link set pl0 up; ip address add 10.1.0.1/32 dev pl0;"
