@@ -17,8 +17,8 @@ struct NamedEgress : testing::Test {
       routes[router] = {.port = PortNumber{1}, .distance = Cost(router)};
   }
 
-  void flood(std::string_view prefix, std::initializer_list<int> owners, PrefixGroup group = {}) {
-    for (const int owner : owners)
+  void flood(std::string_view prefix, std::initializer_list<int> routers, PrefixGroup group = {}) {
+    for (const int owner : routers)
       flooded.push_back({IpPrefix::parse(prefix).value(), RouterId(owner), group});
   }
   PrefixTable table() const { return PrefixTable(flooded, RouterId{1}).with_owners(owners); }

@@ -193,7 +193,8 @@ RouterId router_of(const Lookup& lookup) {
 bool is_running(RouterId router) {
   return std::ranges::any_of(std::array{IpFamily::kV4, IpFamily::kV6}, [router](IpFamily family) {
     const auto batch =
-        RouteDump(capture_table_of(router), family, RouteDump::kLongestBatch, kCaptureProtocol).next();
+        RouteDump(capture_table_of(router), family, RouteDump::kLongestBatch, kCaptureProtocol, RTN_UNICAST)
+            .next();
     if (batch.entries.empty() || batch.entries.front().routes.front().next_hops.empty()) return false;
     const auto device = kernel_interface(batch.entries.front().routes.front().next_hops.front().interface);
     return device && device->has_carrier;
@@ -312,7 +313,8 @@ void Capture::remove_stray_routes(int device) const {
   remove_routes(routers_routes(0, [&](const FoundRoute& found) {
     const bool is_by_device = found.route.interface == device;
     if (is_table_of(router_, found.table))
-      return tables_.is_border() || (found.table == capture_table_of(router_) && !is_by_device);
+      return tables_.is_border() ||
+             (found.table == capture_table_of(router_) && !is_by_device && !found.route.is_throw);
     return found.table != tables_.install_table &&
            (is_by_device || found.route == WrittenRoute{kFenceMetric});
   }));

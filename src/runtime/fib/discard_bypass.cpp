@@ -16,7 +16,9 @@ DiscardBypass::DiscardBypass(RouterId router, int device, const std::vector<IpPr
     : device_(device),
       main_(kMainTable),
       captured_(captured.begin(), captured.end()),
-      routes_(inward_bypass_of(router)) {
+      routes_(inward_bypass_of(router)),
+      later_throws_(capture_table_of(router)) {
+  later_throws_.keep_to_throws();
   if (captured_.empty()) captured_.insert(kDefaults.begin(), kDefaults.end());
 }
 
@@ -29,6 +31,7 @@ void DiscardBypass::update() {
   }
   follow(changes);
   routes_.mend();
+  later_throws_.mend();
 }
 
 // What lies inside a prefix is placed before it and removed after it, so that the prefix never takes its
@@ -58,6 +61,12 @@ bool DiscardBypass::is_bypassed(IpFamily family) {
          (best->kind == Exit::Kind::kDiscard || (best->kind == Exit::Kind::kOwn && family == IpFamily::kV6));
 }
 
+bool DiscardBypass::has_ipv6_default_by_object() {
+  const KernelRoutes* const routes = main().routes_at(DumpPosition::of(kDefaults[1]));
+  return routes != nullptr &&
+         std::ranges::any_of(*routes, [](const KernelRoute& route) { return route.object != 0; });
+}
+
 void DiscardBypass::place(const IpPrefix& prefix) {
   const ExitTable::Match in_main = main_.exits().find(prefix.address, prefix.length + 1);
   std::optional<WrittenRoute> route;
@@ -65,6 +74,9 @@ void DiscardBypass::place(const IpPrefix& prefix) {
     if (in_main.length == prefix.length) route = {.metric = kMetric, .is_throw = true};
     if (in_main.length == 0 && captured_.contains(prefix)) route = {kMetric, device_};
   }
+  const bool may_be_mistaken = route && route->is_throw && prefix.length > 0 &&
+                               prefix.address.family == IpFamily::kV6 && has_ipv6_default_by_object();
+  later_throws_.set(prefix, may_be_mistaken ? route : std::nullopt);
   routes_.set(prefix, route);
 }
 

@@ -4,6 +4,8 @@
 // always pass over an IPv6 one that delivers: Linux takes the length from a cached route, which may be a path
 // MTU's, or another prefix's with the same next hop object. So a table comes before it. That is empty unless
 // there is such a route, and throws what the main table has a longer route for.
+// The rule may also take such a longer route for the default one, so the router's own table then throws it
+// too.
 #pragma once
 
 #include "common/base/ids.hpp"
@@ -24,12 +26,14 @@ class DiscardBypass {
  private:
   void follow(std::span<const ExitEditor::Change> changes);
   bool is_bypassed(IpFamily family);
+  bool has_ipv6_default_by_object();
   void place(const IpPrefix& prefix);
 
   const int device_;
   TableExits main_;
   std::set<IpPrefix> captured_;
   RouteWriter routes_;
+  RouteWriter later_throws_;
   bool has_read_main_ = false;
 };
 

@@ -174,6 +174,7 @@ void RouteWriter::read_batch(RouteDump& dump) {
 
 // The batch may be older than the last change. Removing what has gone does no harm.
 void RouteWriter::check(const IpPrefix& prefix, const WrittenRoute& found) {
+  if (keeps_to_throws_ && !found.is_throw) return;
   if (device_ != 0 && found.interface != device_ && found != WrittenRoute{kFenceMetric}) return;
   if (const auto known = entries_.find(prefix); known != entries_.end() && found == known->second.route) {
     known->second.seen_in = checks_;

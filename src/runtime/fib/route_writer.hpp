@@ -36,6 +36,8 @@ class RouteWriter {
 
   // Where another program holds a route's metric, the route takes the next that is free.
   void share_table() { is_shared_ = true; }
+  // The table's other routes are then somebody else's.
+  void keep_to_throws() { keeps_to_throws_ = true; }
   void set(const IpPrefix& prefix, std::optional<WrittenRoute> route);
   // For one that is in the table already.
   void adopt(const IpPrefix& prefix, const WrittenRoute& route) { entries_[prefix] = {route, route.metric}; }
@@ -82,6 +84,7 @@ class RouteWriter {
   absl::btree_map<IpPrefix, Entry> entries_;
   std::size_t refused_ = 0;
   bool is_shared_ = false;
+  bool keeps_to_throws_ = false;
   bool has_put_back_ = false;
 
   std::uint32_t checks_ = 0;

@@ -129,7 +129,7 @@ def test_a_full_table_costs_the_router_nothing_and_its_churn_delays_no_reroute(n
     with churn(borders):
         outages = [fail_north(borders) for _ in range(5)]
         print("full table under churn: lost", outages, "in", resident_mib(south), "MiB")
-        network.converge()
+        leaves_by(borders, "first")
         print("a restart: served after", start_under_traffic(borders), "s")
     assert statistics.median(outages) <= 10 and resident_mib(south) < 20
 
@@ -139,8 +139,10 @@ def with_table(text, name):
     path = "{ bgp_path.prepend(64502); }" * (name == "second")
     tables = ([f"{16 + (n >> 16)}.{n >> 8 & 255}.{n & 255}.0/24" for n in range(160_000)],
               [f"2a00:{n + 1:x}::/32" for n in range(40_000)])
-    return text + "".join(f"protocol static {{ {family};" + "".join(f"route {net} blackhole {path};\n" for net in nets)
-                          + "}\n" for family, nets in zip(("ipv4", "ipv6"), tables) if name != "customer")
+    for family, nets in zip(("ipv4", "ipv6"), tables if name != "customer" else []):
+        routes = "".join(f"route {net} blackhole {path};\n" for net in nets)
+        text += f"protocol static {{ {family}; {routes} }}\n"
+    return text
 
 
 @pytest.mark.parametrize("kind", [BIRD, FRR], ids=["bird", "frr"])
@@ -152,7 +154,7 @@ def test_bgp_keeps_200_000_routes_through_restarts_and_stalls(network, kind):
         return count
 
     borders = with_bgp(Borders(network, timers=""), kind, edit=with_table)
-    wait_for(lambda: time.sleep(1) or int(borders.hosts["edge"].sh("ip route | grep -c 240.112.0.1")) > 160_000,
+    wait_for(lambda: time.sleep(1) or int(borders.hosts["edge"].sh("ip r | grep 112.0.1 | wc -l")) > 160_000,
              "the table", 300)
     changes = borders.watch_routes("edge")
     count_changes()
@@ -165,7 +167,8 @@ def test_bgp_keeps_200_000_routes_through_restarts_and_stalls(network, kind):
             lost = lost_during(borders, fault, 3000)
             counts.append(count_changes())
             print(f"{name} {title}: lost {lost}, {counts[-1]} route changes")
-    lost = lost_during(borders, lambda: borders.set_norths_links("down"), 12_000)
+    borders.hosts["south"].sh("ip link set ns down")  # So that one cut is enough.
+    lost = lost_during(borders, lambda: borders.hosts["core"].sh("ip link set nc down"), 12_000)
     print(f"north is cut off: lost {lost}, {count_changes()} route changes;",
           f"edge has {resident_mib(borders.routers['edge'])} MiB")
     assert not any(counts) and lost <= 10

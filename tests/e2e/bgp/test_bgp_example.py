@@ -228,7 +228,8 @@ def test_seconds_of_loss_between_the_bgp_daemons_cost_no_other_traffic(borders):
 
 
 def test_no_shorter_route_of_the_backbones_or_the_hosts_resolves_a_stopped_border(borders):
-    borders.hosts["south"].sh("ip route add 10.0.0.0/8 via 172.16.2.2; ip route add fd00::/8 via fd00:16:2::2")
+    borders.hosts["south"].sh("ip route add 10.0.0.0/8 via 172.16.2.2;"
+                              "ip route add fd00::/8 via fd00:16:2::2")
     borders.add_prefixes("north", "0.0.0.0/0", "::/0")
     wait_until_all_is_well(borders)
     wait_until_south_goes_by_edge(borders)

@@ -78,7 +78,8 @@ def test_stale_routes_go_and_nobody_elses_are_touched(borders):
     borders.set_norths_links("down")
     borders.start("edge")
     wait_for(lambda: {"10.255.0.2", "fd00:255::2", "10.9.0.0/16", "10.8.0.1", "default"} ==
-             {each["dst"] for each in borders.routes("edge") if each.get("protocol") == "112"}, "north's to go")
+             {each["dst"] for each in borders.routes("edge") if each.get("protocol") == "112"},
+             "north's routes to go")
     edge.stop()
     wait_for(lambda: not borders.installed("edge"), "the withdrawal")
     assert [(each["dst"], each.get("dev")) for each in borders.routes("edge")

@@ -8,11 +8,10 @@ from customers import Customer, ip_packet
 from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_bgp_tables import GATEWAYS, INTERNET, borders, leaves_by
-from test_capture import SHARE_A_NEXT_HOP, site, way_after
 from test_links_through_the_network import tunnelled_link
 
 pytestmark = pytest.mark.root
-__all__ = ["borders", "site"]
+__all__ = ["borders"]
 
 
 @known_issue("Linux judges a rule's suppress_ifgroup by an IPv4 route's first next hop")
@@ -20,7 +19,8 @@ def test_a_route_may_list_an_own_exit_before_another_border(borders):
     leaves_by(borders, "second")
     borders.hosts["south"].sh(f"sysctl -qw net.ipv4.fib_multipath_hash_policy=1; ip route add {INTERNET[0]} "
                               f"nexthop via 172.16.2.2 nexthop via {GATEWAYS['north'][0]}")
-    expect_owed(borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1) == {"second": 40}, True, False)
+    arrived = borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1)
+    expect_owed(arrived == {"second": 40}, True, False)
 
 
 @known_issue("the router can neither read the tunnel's packets nor ask where it ends")
@@ -53,11 +53,3 @@ def test_a_restarted_owner_serves_an_asymmetric_source_as_soon_as_any_other(netw
     sender, receiver = Customer(a), Customer(b)
     # A busy host may sleep through the second in which it is refused.
     expect_owed(any(map(is_refused, range(5))), False, True)
-
-
-@known_issue("Linux judges a rule's suppress_prefixlength by the route that it has cached")
-def test_a_hosts_ipv6_route_keeps_its_captured_packets_though_the_default_one_shares_its_next_hop(site):
-    host = site.hosts[0]
-    host.sh(SHARE_A_NEXT_HOP)
-    wait_for(lambda: "throw fd99::/48" in host.sh("ip -6 route show table all"), "the router to read it")
-    expect_owed("pl0" in {way_after(host.sh, "fd98::1", "fd99::2") for _ in range(5)}, False, True)

@@ -52,7 +52,8 @@ def convert(borders, name, kind):
     Borders.wait_for_rules(borders, name)
 
 
-@pytest.mark.parametrize("kind, table, order", [(BIRD, 101, list(SPEAKERS)), (FRR, 254, list(SPEAKERS)[::-1])],
+@pytest.mark.parametrize("kind, table, order",
+                         [(BIRD, 101, list(SPEAKERS)), (FRR, 254, list(SPEAKERS)[::-1])],
                          ids=["bird", "frr"])
 def test_old_and_new_borders_carry_traffic_and_fail_over_together(network, released, kind, table, order):
     borders = with_bgp(OldBorders(network, table, released("0.10.0")), kind, OLD_RECIPES)

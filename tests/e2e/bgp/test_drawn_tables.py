@@ -30,7 +30,7 @@ def draw_prefix(draw, shortest=0):
 
 
 def draw_routes(draw):
-    """Each one's kind, by its prefix, table and metric. Some win a tie with the backbone's, and some lose it."""
+    """Each one's kind, by its prefix, table and metric. Some win a tie with the backbone's."""
     kinds = [*WAYS, *WAYS, *DISCARDS, "throw", "throw"]
     routes = {(draw_prefix(draw), 254, draw.choice([1, 20, 30])): draw.choice(kinds) for _ in range(40)}
     routes |= {(draw_prefix(draw), 253, 1): draw.choice(["second", *DISCARDS]) for _ in range(5)}
@@ -50,7 +50,7 @@ def borders_lines(routes):
 
 
 def plain_lines(routes, backbone):
-    """Table 1 is the main one, and 2 the default one. The flooded prefixes, in 3, stand in for a dead exit."""
+    """Table 1 is the main one, and 2 the default one. The flooded prefixes, in 3, are the backup."""
     yield from (f"{prefix} dev first table {table} metric 10" for prefix in backbone for table in (1, 3))
     yield from (f"{prefix} dev second table 3" for prefix in DEFAULT)
     for (prefix, table, metric), kind in routes.items():
@@ -59,7 +59,7 @@ def plain_lines(routes, backbone):
 
 
 def ways(host, selector=""):
-    answers = host.sh(f"for each in {' '.join(DESTINATIONS)}; do ip route get $each {selector} 2>&1 || true; done")
+    answers = host.sh("".join(f"ip route get {each} {selector} 2>&1 || true;" for each in DESTINATIONS))
     return {words[0]: words[words.index("dev") + 1] for words in map(str.split, answers.splitlines())
             if "dev" in words}
 

@@ -232,9 +232,8 @@ def test_a_stopped_border_gives_its_upstream_none_of_the_backbones_packets(borde
     enter_at_south(borders)
     leaves_by(borders, "first")
     getattr(borders.routers["south"], end)()
-    withdrawn = upstreams_during(borders, lambda: wait_for(
-        lambda: not any(dst.endswith((".1", ":1", ":3")) for dst, _ in borders.installed("south")), "the fence"))
-    assert not withdrawn
+    assert not upstreams_during(borders, lambda: wait_for(
+        lambda: all("/" in prefix for prefix, _ in borders.installed("south")), "the fences"))
     for source, backbones, upstreams in zip(CUSTOMER, NEAR_NORTH, NEAR_SOUTH):
         assert borders.send("customer", source, backbones, patience=0.3) == {}
         assert borders.send("customer", source, upstreams) == {"second": 40}

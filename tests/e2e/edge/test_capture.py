@@ -113,6 +113,14 @@ def test_an_ipv6_default_route_takes_no_captured_packet_though_a_longer_one_shar
     site.wait_for_customers()
 
 
+def test_a_hosts_ipv6_route_keeps_its_captured_packets_though_the_default_one_shares_its_next_hop(site):
+    host = site.hosts[0]
+    host.sh(SHARE_A_NEXT_HOP)
+    wait_for(lambda: "throw fd99::/48 table 1120100001" in host.sh("ip -6 route show table all"),
+             "the router to read it")
+    assert {way_after(host.sh, "fd98::1", "fd99::2") for _ in range(5)} == {"spare"}
+
+
 def test_the_way_round_an_ipv6_default_route_goes_before_its_throws(site):
     def bypass():
         return host.sh("ip -6 route show table all | grep 'table 1120100001' || true")

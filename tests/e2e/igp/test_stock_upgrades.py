@@ -353,6 +353,18 @@ def adopting_orphans():
         prctl(set_child_subreaper, ctypes.c_ulong(0))
 
 
+def test_a_box_whose_local_rule_comes_late_still_captures(make_network):
+    """As on a host with VRFs. The lease is renewed by a datagram from one of the tunnels' ports."""
+    network = make_network([(1, 3, 10), (3, 2, 10)])
+    network.run_in(FIRST, "sh -e", "ip rule add priority 32765 lookup local; ip rule del priority 0")
+    for router in FIRST, SECOND:
+        upgrade(network, router, patient)
+    network.await_igp()
+    wait_for(lambda: is_carried(network), "the capture")
+    time.sleep(1)
+    assert "expires" in network.run_in(FIRST, "nft list ruleset")
+
+
 def test_a_late_sentinel_removes_nothing_of_a_successor_that_has_made_its_own_device(make_network):
     def has_bypass():
         routes = network.run_in(FIRST, "ip route show table all proto 112")

@@ -159,7 +159,7 @@ class Borders:
             wait_for(lambda: self.hosts[name].sh(f"ip route add throw {mark} table 9; ip route flush table 9")
                      or mark in notices.read_text(), "the monitor")
             lines = [line for line in iter(reader.readline, "") if " table " not in line]
-            return [line for line in lines if not re.match("(Deleted )?(fe80::/64|default .* proto 112 )", line)]
+            return [line for line in lines if not re.match("(Deleted )?(fe80::|default .* proto 112)", line)]
 
         notices, marks = self.network.folder / f"{name}.notices", 0
         with open(notices, "w") as file:
