@@ -97,7 +97,7 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
       host_.addresses = PrefixCover(sources.addresses);
       host_.needs_guard = sources.needs_guard;
       make_policy();
-      brief_watch();
+      watch_->set_icmp_source({policy_, configured_icmp_sources_});
       policy_changed();
     });
   };

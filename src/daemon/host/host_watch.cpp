@@ -164,6 +164,7 @@ void HostWatch::keep_capture() {
   const Instant now = Instant::clock::now();
   if (const auto news = new_capture_.take()) {
     capture_ = std::move(*news);
+    warnings_.clear();
     keep_capture_at_ = now;
   }
   if (!device_ || !capture_ || now < keep_capture_at_ || device_->state() != TunDevice::State::kUp) return;

@@ -253,21 +253,24 @@ void prepare_tap(const KernelInterface& device, std::uint32_t group) {
   carry_out(request);
 }
 
-void change_route(int type, const IpPrefix& prefix, std::uint32_t table, int device) {
+void change_route(int type, const IpPrefix& prefix, std::uint32_t table, const KernelInterface& device) {
   Request request(type, NLM_F_ACK | (type == RTM_NEWROUTE ? NLM_F_CREATE | NLM_F_REPLACE : 0),
                   rtmsg{.rtm_family = number_of(prefix.address.family),
                         .rtm_dst_len = prefix.length,
                         .rtm_protocol = kCaptureProtocol,
-                        .rtm_scope = RT_SCOPE_LINK,
-                        .rtm_type = RTN_UNICAST});
+                        .rtm_scope = std::uint8_t(device.is_tap ? RT_SCOPE_UNIVERSE : RT_SCOPE_LINK),
+                        .rtm_type = RTN_UNICAST,
+                        .rtm_flags = device.is_tap ? RTNH_F_ONLINK : 0U});
+  // Without one, Linux would keep a neighbour entry for every destination.
+  if (device.is_tap) request.put(RTA_GATEWAY, gateway_naming(RouterId::kNone, prefix.address.family));
   request.put(RTA_DST, prefix.address);
   require(nla_put_u32(request.message(), RTA_TABLE, table));
-  require(nla_put_u32(request.message(), RTA_OIF, device));
+  require(nla_put_u32(request.message(), RTA_OIF, device.index));
   carry_out(request);
 }
 
 // Routes that anyone else has put in the table are left alone.
-void keep_routes(std::set<IpPrefix> wanted, std::uint32_t table, int device) {
+void keep_routes(std::set<IpPrefix> wanted, std::uint32_t table, const KernelInterface& device) {
   std::vector<IpPrefix> stale;
   Request request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{});
   require(nla_put_u32(request.message(), RTA_TABLE, table));
@@ -276,7 +279,7 @@ void keep_routes(std::set<IpPrefix> wanted, std::uint32_t table, int device) {
     const std::optional<IpFamily> family = family_of(header.rtm_family);
     const Attributes attributes(message, sizeof header);
     if (!family || header.rtm_protocol != kCaptureProtocol || attributes.word(RTA_TABLE) != table ||
-        int(attributes.word(RTA_OIF)) != device) {
+        int(attributes.word(RTA_OIF)) != device.index) {
       return;
     }
     const IpPrefix prefix{attributes.address(RTA_DST, *family), header.rtm_dst_len};
@@ -312,9 +315,9 @@ void Capture::end() const {
 void Capture::remove_stray_routes(int device) const {
   remove_routes(routers_routes(0, [&](const FoundRoute& found) {
     const bool is_by_device = found.route.interface == device;
-    if (is_table_of(router_, found.table))
-      return tables_.is_border() ||
-             (found.table == capture_table_of(router_) && !is_by_device && !found.route.is_throw);
+    if (found.table == inward_bypass_of(router_)) return tables_.is_border();
+    if (found.table == capture_table_of(router_))
+      return found.route.is_throw ? tables_.install_table.has_value() : !is_by_device;
     return found.table != tables_.install_table &&
            (is_by_device || found.route == WrittenRoute{kFenceMetric});
   }));
@@ -357,12 +360,12 @@ void Capture::keep(int device) {
   if (wanted.device_addresses)
     std::ranges::copy_if(kernel_addresses(device), std::back_inserter(wanted.host_addresses), is_routable);
   const std::set<IpPrefix> destinations = destinations_for(wanted, interface->has_ipv6);
-  if (!tables_.install_table) keep_routes(destinations, own_table, device);
+  if (!is_beside_igp()) keep_routes(destinations, own_table, *interface);
   Rules rules;
   for (Selector selector : selectors_for(wanted, destinations, is_border)) {
     selector.is_unmarked = is_beside_igp() || selector.source;
     rules[selector] = is_border
-                          ? std::vector<Lookup>{{kMainTable}}
+                          ? std::vector<Lookup>{{kMainTable}, {own_table}}
                           : std::vector<Lookup>{{inward_bypass_of(router_)}, kHostsOwnNetworks, {own_table}};
   }
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {

@@ -66,7 +66,7 @@ def ways(host, selector=""):
 
 def exits_by_linux(plain):
     backups = ways(plain, "mark 3")
-    return {address: backups[address] if way == "dead" else way for address, way in ways(plain).items()}
+    return {to: backups[to] if way == "dead" else way for to, way in ways(plain, "mark 1").items()}
 
 
 def check_hosts_own_ways(borders, plain):
@@ -115,6 +115,7 @@ def test_packets_take_the_exits_that_linux_would_choose(borders, seed):
     for name in "first", "second":
         borders.hosts[name].sh(";".join(f"ip route add local {block} dev lo" for block in BLOCKS))
     plain.sh("for v in 4 6; do ip -$v rule add lookup 2; ip -$v rule add lookup 1;"
+             "for n in 3 1; do ip -$v rule add fwmark 1 lookup $n; done;"
              "ip -$v rule add fwmark 3 lookup 3; done")
     route(borders, "south", DEFAULT, "second", verb="del")
     backbone = sorted({draw_prefix(draw, 2) for _ in range(6)})

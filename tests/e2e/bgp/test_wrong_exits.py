@@ -99,10 +99,10 @@ def test_a_black_hole_keeps_a_dead_exits_packets_from_the_borders_own_default_ro
     leaves_by(borders, "second")
 
 
-def test_a_throw_route_leaves_its_packets_to_the_default_table(borders):
+def test_a_throw_route_leaves_its_packets_to_the_backbone(borders):
+    borders.add_prefixes("north", *AGGREGATES)
     add(borders, "edge", "throw", INTERNET)
-    wait_until_discarded(borders)
-    for prefix, gateway in zip(AGGREGATES, GATEWAYS["north"]):
+    for prefix, gateway in zip(DEFAULT, GATEWAYS["customer"]):
         borders.hosts["edge"].sh(f"ip route add {prefix} via {gateway} table default")
     leaves_by(borders, "first")
 

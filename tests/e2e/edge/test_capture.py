@@ -116,7 +116,7 @@ def test_an_ipv6_default_route_takes_no_captured_packet_though_a_longer_one_shar
 def test_a_hosts_ipv6_route_keeps_its_captured_packets_though_the_default_one_shares_its_next_hop(site):
     host = site.hosts[0]
     host.sh(SHARE_A_NEXT_HOP)
-    wait_for(lambda: "throw fd99::/48 table 1120100001" in host.sh("ip -6 route show table all"),
+    wait_for(lambda: re.search("throw fd99::/48 .*1120100001", host.sh("ip -6 route show table all")),
              "the router to read it")
     assert {way_after(host.sh, "fd98::1", "fd99::2") for _ in range(5)} == {"spare"}
 
