@@ -20,7 +20,7 @@ class Shape:
     mtu: int = 1500
     is_card: bool = False  # The routers' link cuts every burst, and its receiver has GRO.
     egress_workers: int = 1
-    followed_routes: int = 0  # In each edge's `follow_table`.
+    bgp_routes: int = 0  # In each edge's main table, which makes it a border.
 
 
 def run(*command: Any, text: str = "") -> str:

@@ -46,7 +46,7 @@ def udp(line: Line, seconds: float, size: int, burst: int = 1) -> Figures:
 
 
 FOUR_WORKERS = Shape(egress_workers=4)
-FULL_TABLE = Shape(followed_routes=1_000_000)
+FULL_TABLE = Shape(bgp_routes=1_000_000)
 ROWS: dict[str, tuple[Shape, Callable[[Line, float], Figures]]] = {
     "tcp1": (Shape(), partial(tcp, streams=1)),
     "tcp16": (Shape(), tcp),

@@ -8,15 +8,14 @@ from pathlib import Path
 
 from edge_line import CUSTOMERS, UNDERLAY, Line, ip, run
 
-FOLLOWED_TABLE = 102
 WIREGUARD_OVERHEAD = 80
 VXLAN_OVERHEAD = 50
 
 
-def fill_followed_table(line: Line, edge: int) -> None:
+def fill_main_table(line: Line, edge: int) -> None:
     """Scattered exits by the edge's own customer, as BGP would write them."""
-    networks = random.Random(edge).sample(range(11 << 16, 127 << 16), line.shape.followed_routes)
-    way = f"via 10.{edge + 1}.0.2 table {FOLLOWED_TABLE}"
+    networks = random.Random(edge).sample(range(11 << 16, 127 << 16), line.shape.bgp_routes)
+    way = f"via 10.{edge + 1}.0.2"
     for first in range(0, len(networks), 50_000):  # `ip` keeps memory for each line of a batch.
         ip(line.edges[edge], *(f"route add {ipaddress.IPv4Address(network << 8)}/24 {way}"
                                for network in networks[first:first + 50_000]))
@@ -37,16 +36,18 @@ def plantain(line: Line, programs: Path, encrypt: bool) -> None:
                     f'prefixes = ["{CUSTOMERS[edge]}"]', 'access.tun = "plantain0"']
         if shape.mtu != 1500:
             settings.append(f"access.mtu_bytes = {shape.mtu}")
-        if shape.followed_routes:
-            fill_followed_table(line, edge)
-            settings.append(f"kernel.follow_table = {FOLLOWED_TABLE}")
+        if shape.bgp_routes:
+            fill_main_table(line, edge)
+            settings += ["kernel.install_table = 254", 'access.source_check = "off"',
+                         'capture.circuits = ["west", "east"]']
         settings += ["[[port]]", "number = 1", f'neighbor = "{UNDERLAY[1 - edge]}:7000"', "neighbor_port = 1",
                      f"mtu_bytes = {shape.mtu}", *(["encrypt = true"] if encrypt else [])]
         line.start(edge, programs / "plantaind", line.write(f"{edge}.toml", "\n".join(settings) + "\n"))
     for edge in (0, 1):
         line.wait_for_device(edge, "plantain0")
-        ip(line.edges[edge], "link set plantain0 up", f"route add {CUSTOMERS[1 - edge]} dev plantain0")
-    if shape.followed_routes:
+        if not shape.bgp_routes:
+            ip(line.edges[edge], "link set plantain0 up", f"route add {CUSTOMERS[1 - edge]} dev plantain0")
+    if shape.bgp_routes:
         line.wait_for("convergence",
                       lambda: all(has_converged(programs, line.folder / f"{edge}.sock") for edge in (0, 1)))
 

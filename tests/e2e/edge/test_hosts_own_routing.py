@@ -1,8 +1,9 @@
 """A router leaves its host's own routing alone, and says when a circuit captures nothing."""
 import pytest
 
+from borders import CUSTOMER, NEAR_NORTH
 from routers import wait_for
-from test_bgp_tables import INTERNET, borders, leaves_by, route
+from test_bgp_tables import CUSTOMERS, INTERNET, borders, leaves_by, route
 from test_capture import site, wait_for_ping
 from test_capture_upkeep import capture
 from wired_hosts import Host
@@ -57,6 +58,37 @@ def test_an_address_in_a_vrf_shuts_out_no_customer(site):
     site.customers[1].sh("ip address add 10.2.7.3/32 dev lo")
     wait_for(lambda: site.customers[1].sh("ping -c1 -W0.1 -I 10.2.7.3 10.1.7.2 || true")
              and site.a.counter("drops", "foreign_source"), "the router to know the host's addresses")
+    site.wait_for_customers()
+
+
+def make_or_skip(host, device):
+    if "refused" in host.sh(f"ip link add {device} || echo refused"):
+        pytest.skip("this kernel has no such device; run tests/system/debian-kernel")
+
+
+def test_a_borders_vrf_keeps_its_own_addresses_and_routes(borders, network):
+    edge, station = borders.hosts["edge"], Host(network)
+    make_or_skip(edge, "mgmt up type vrf table 10")
+    edge.wire(station, "office")
+    edge.sh(f"{MOVE_LOCAL}; ip link set office master mgmt; ip address add {NEAR_NORTH[0]}/24 dev office;"
+            "ip route add unreachable default table 10 metric 4278198272")
+    station.sh("ip address add 198.51.100.2/24 dev office")
+    route(borders, "edge", INTERNET, "north")
+    route(borders, "edge", CUSTOMERS, "customer")
+    route(borders, "north", CUSTOMERS, "edge")
+    leaves_by(borders, "first")
+    borders.wait_for_delivery("first", NEAR_NORTH, CUSTOMER, "customer")
+    wait_for_ping(station, "198.51.100.2", NEAR_NORTH[0])
+
+
+def test_a_bond_is_captured_by_its_own_name(site):
+    host = site.hosts[0]
+    make_or_skip(host, "bond0 type bond mode active-backup")
+    host.sh("ip address flush dev cust1; ip link set cust1 down; ip link set cust1 master bond0;"
+            "ip link set bond0 up; ip address add 10.1.7.1/24 dev bond0;"
+            "ip address add fd00:1:7::1/64 dev bond0; ip address add fe80::1/64 dev bond0")
+    site.a.wait_for_log("the circuit cust1 is in a bridge, bond or VRF")
+    capture(site.a, ["bond0"])
     site.wait_for_customers()
 
 
