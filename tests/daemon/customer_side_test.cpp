@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <pthread.h>
 
+#include "daemon/host/succession.hpp"
 #include "runtime/loopback.hpp"
 
 namespace plantain {
@@ -43,7 +44,8 @@ TEST(CustomerSide, AReloadThatCouldNotStartTheFollowerChangesNothing) {
     DeafShell shell;
     ControlPlane plane(config.router, config.paths, {}, shell, Instant::clock::now());
     const auto inbox = std::make_shared<Inbox>();
-    CustomerSide customers(config);
+    Succession succession(config, false);
+    CustomerSide customers(config, succession);
     const auto nothing = [] {};
     customers.watch(inbox, plane, nothing, nothing, nothing);
 

@@ -10,11 +10,11 @@ namespace {
 
 constexpr Duration kIcmpRefill = 100ms;
 
+// None for a restart: "unreachable" would end connections that need only try again.
 std::optional<IcmpError> error_for(PacketDrop reason) {
   switch (reason) {
     case PacketDrop::kNoPrefix:
     case PacketDrop::kUnreachable:
-    case PacketDrop::kRestarting:
       return IcmpError::kNoRoute;
     case PacketDrop::kHandedBack:
       return IcmpError::kNoHost;
@@ -65,6 +65,32 @@ PacketDrop CustomerEdge::judge(ByteView packet, RouterId egress) const {
   return !fits(packet, egress) && !may_fragment(packet) ? PacketDrop::kTooBig : PacketDrop::kNone;
 }
 
+CustomerEdge::Awaited CustomerEdge::awaited_by(ByteView packet, RouterId egress, PacketDrop reason) const {
+  using enum Awaited;
+  if (reason == PacketDrop::kHandedBack)
+    return table_.edge->deliveries().awaits_first_fragment(packet) ? kFirstFragment : kNothing;
+  // A wait must not carry what the last life may have delivered past the time in which that is refused.
+  if (lacks_deliveries() && table_.prefixes->owns(destination_of(packet))) return kNothing;
+  if (reason == PacketDrop::kForeignSource) {
+    const bool lacks_own_prefixes = table_.prefixes->owners().standing_of(table_.self).groups.starting;
+    return lacks_own_prefixes && !has_come_back(packet) ? kRouter : kNothing;
+  }
+  const bool lacks_egress = reason == PacketDrop::kRestarting && egress == RouterId::kNone;
+  return lacks_egress && is_egress_coming(table_, destination_of(packet), named_) ? kRouter : kNothing;
+}
+
+CustomerEdge::Awaited CustomerEdge::awaited_by(ByteView packet, RouterId named) {
+  set_named(named);
+  const RouterId egress = named_egress(packet);
+  return awaited_by(packet, egress, judge(packet, egress));
+}
+
+void CustomerEdge::readmit(ByteView packet, RouterId named, const Send& originate) {
+  set_named(named);
+  Bytes copy(packet.begin(), packet.end());
+  admit_with_care(copy, named_egress(packet), originate);
+}
+
 void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, const Send& originate) {
   const std::size_t mtu = table_.largest_packet_to(egress);
   if (const PacketDrop reason = judge(packet, egress); reason != PacketDrop::kNone) {
@@ -74,6 +100,8 @@ void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, cons
         table_.edge->is_from_host(packet) && quoted_destination(packet) && !has_come_back(packet) &&
         table_.edge->deliveries().add(packet, true))
       return shell_.answer(packet);
+    const Awaited awaited = awaited_by(packet, egress, reason);
+    if (awaited != Awaited::kNothing && hold_(packet, awaited)) return;
     refuse(packet, reason);
     if (const auto error = error_for(reason)) tell_sender(packet, *error, mtu, originate);
     return;

@@ -1,19 +1,13 @@
 #include "daemon/host/customer_side.hpp"
 
-#include <sodium.h>
 #include <spdlog/spdlog.h>
 
+#include "daemon/host/succession.hpp"
 #include "daemon/host/table_follower.hpp"
 #include "daemon/host/table_installer.hpp"
 
 namespace plantain {
 namespace {
-
-std::uint64_t random_seed() {
-  std::uint64_t seed = 0;
-  randombytes_buf(&seed, sizeof seed);
-  return seed;
-}
 
 // A network's first address is seldom a host's, and says which router speaks.
 void add_icmp_sources(const PrefixSet& prefixes, std::vector<IpAddress>& sources) {
@@ -36,10 +30,11 @@ PrefixSet without_ipv6(const PrefixSet& prefixes, const PrefixSet& kept) {
   return PrefixSet(std::move(left));
 }
 
-std::shared_ptr<TunDevice> open_device(const RouterConfig& config) {
+std::shared_ptr<TunDevice> open_device(const RouterConfig& config, Succession& succession) {
   if (config.access.tun.empty()) return nullptr;
   return std::make_shared<TunDevice>(config.access.tun, config.workers,
-                                     config.kernel.is_border() ? DeviceKind::kTap : DeviceKind::kTun);
+                                     config.kernel.is_border() ? DeviceKind::kTap : DeviceKind::kTun,
+                                     succession.take_device());
 }
 
 KernelSettings tables_of(const RouterConfig& config) {
@@ -48,12 +43,12 @@ KernelSettings tables_of(const RouterConfig& config) {
 
 }  // namespace
 
-CustomerSide::CustomerSide(const RouterConfig& config)
+CustomerSide::CustomerSide(const RouterConfig& config, Succession& succession)
     : id_(config.router.id),
-      device_(open_device(config)),
+      device_(open_device(config, succession)),
       device_prefixes_(config.access.tun_prefixes),
       table_(config.advertise_table),
-      deliveries_(std::make_shared<RecentDeliveries>(random_seed())),
+      deliveries_(succession.deliveries()),
       host_{.is_border = config.kernel.is_border()} {
   set_device_mtu(config);
   reconfigure(config);

@@ -32,6 +32,8 @@ enum Source : Poller::Sources {
 constexpr Duration kLateTurn = 2ms;
 // For packets that neighbours sent before they heard that this router is leaving.
 constexpr Duration kLinger = 50ms;
+constexpr Duration kLingerBeyondRoundTrip = 25ms;
+constexpr Duration kLongestLinger = 350ms;
 // Between two beats: a sixth of a stock socket buffer, which each datagram costs more than its size.
 constexpr std::size_t kMuchJunk = 64 << 10;
 constexpr std::size_t kSocketBytesPerDatagram = 768;
@@ -95,7 +97,8 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& fo
       listen_(config.listen),
       interfaces_(config.interfaces),
       sockets_(open_underlay(config, wiring), config.router.ports),
-      customers_(config),
+      succession_(config, wiring.outlives_restarts),
+      customers_(config, succession_),
       data_(data_plane_settings(config, customers_, underlay_), wiring.rewire_worker),
       state_(folder),
       recorder_(config.router.id, plane_, data_, now_),
@@ -153,6 +156,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   const bool at_beat = now_ >= plane_.next_beat();
   if (at_beat) beat_lateness_.add(now_ - plane_.next_beat());
   watch_workers();
+  succession_.keep(customers_.device().get(), data_.all_read_until(), now_);
   if (igp_agent_) igp_agent_->show_life(data_.overdue(now_), now_);
   underlay_.begin_turn(now_, at_beat);
   read_datagrams(ready, at_beat);
@@ -299,9 +303,11 @@ void Router::begin_stopping() {
 void Router::leave() {
   inbox_->close();
   prober_.give_up();
+  data_.leave_device_unread();
+  const Duration round_trip = settling_time() - settings().timers.settling();
   plane_.leave(now_);  // With no advance(), so that forwarding keeps its sessions while it lingers.
   sockets_.flush();
-  const Instant end = now_ + kLinger;
+  const Instant end = now_ + std::clamp(round_trip + kLingerBeyondRoundTrip, kLinger, kLongestLinger);
   while (underlay_.next_due() < end) {
     std::this_thread::sleep_until(underlay_.next_due());
     now_ = std::chrono::steady_clock::now();
