@@ -37,7 +37,7 @@ struct PortContext {
   bool ports_changed = true;
   bool has_joined = false;
   bool measures_delays = false;
-  bool can_route_without_prefixes = false;  // Every router can, and some has many (rule S8).
+  bool can_route_without_prefixes = false;  // Some router has many (rule S8).
 
   std::uint64_t last_epoch = 0;
   Duration hesitation{};                // Before a silent link is costed out (rule L4).
@@ -50,7 +50,9 @@ class Adjacency {
  public:
   Adjacency(PortContext& context, const PortSettings& settings, Instant now);
 
-  std::optional<Rejection> receive_hello(const Hello& hello, const Endpoint& sender, Instant now);
+  // `reached` is the address of this router's at which it arrived, if that is known.
+  std::optional<Rejection> receive_hello(const Hello& hello, const Endpoint& sender, Instant now,
+                                         const std::optional<IpAddress>& reached = {});
   std::optional<Rejection> receive_sealed(const DatagramHeader& header, ByteView datagram,
                                           const Endpoint& sender, Instant now);
   // `source` sent it, and is null for the router's own.

@@ -27,9 +27,10 @@ enum class LinkCause : std::uint8_t {
   kHeldDown,
   kDataBlocked,
   kShrunk,
-  kCannotEncrypt,
+  kOldRelease,
   kNoKeys,
   kNeighborGaveUp,  // It left since it did not hear this router.
+  kRelayed,
 };
 
 enum class Rejection : std::uint8_t {
@@ -42,9 +43,10 @@ enum class Rejection : std::uint8_t {
   kReplay,
   kUnprovenOffer,  // Answered, since a new offer and a recorded one look alike.
   kWrongNeighbor,
-  kCannotEncrypt,
+  kOldRelease,
+  kRelayed,
 };
-inline constexpr std::size_t kRejectionCount = 10;
+inline constexpr std::size_t kRejectionCount = 11;
 
 // Lower-case words joined by underscores, fit for JSON keys and metric labels.
 std::string_view to_string(LinkStatus status);
