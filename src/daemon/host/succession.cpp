@@ -20,11 +20,6 @@ std::uint64_t random_seed() {
   return seed;
 }
 
-// A host that has other ways for the device's packets takes them once it has lost its carrier.
-bool keeps_device(const RouterConfig& config) {
-  return !config.igp && !config.kernel.install_table && !config.kernel.follow_table;
-}
-
 bool is_ready_made(const FileDescriptor& queue) {
   ifreq request{};
   return ::ioctl(queue.get(), TUNGETIFF, &request) == 0 && (request.ifr_flags & IFF_PERSIST) != 0;
@@ -32,8 +27,9 @@ bool is_ready_made(const FileDescriptor& queue) {
 
 }  // namespace
 
+// Beside an IGP, the host has other ways for the device's packets once that has lost its carrier.
 Succession::Succession(const RouterConfig& config, bool is_wanted)
-    : keeps_device_(keeps_device(config)), routes_own_device_(config.capture.is_on()) {
+    : keeps_device_(!config.igp), routes_own_device_(config.capture.is_on()) {
   if (!is_wanted) {
     deliveries_ = std::make_shared<RecentDeliveries>(random_seed());
     return;
