@@ -90,9 +90,12 @@ void CustomerEdge::readmit(ByteView packet, RouterId named, const Send& originat
   set_named(named);
   const PrefixTable& prefixes = *table_.prefixes;
   const RouterId egress = named_egress(packet);
-  const RouterId owner = prefixes.owner_of(destination_of(packet));
-  if (owner != table_.self && !reaches(*table_.routes, owner) &&
-      prefixes.belongs_to_others(destination_of(packet), egress))
+  const IpAddress destination = destination_of(packet);
+  const RouterId awaited = named != RouterId::kNone ? named : prefixes.owner_of(destination);
+  const bool has_no_stand_in =
+      named != RouterId::kNone ? egress == RouterId::kNone || prefixes.belongs_to_others(destination, named)
+                               : prefixes.belongs_to_others(destination, egress);
+  if (awaited != table_.self && !reaches(*table_.routes, awaited) && has_no_stand_in)
     return refuse(packet, PacketDrop::kRestarting);
   Bytes copy(packet.begin(), packet.end());
   admit_with_care(copy, egress, originate);

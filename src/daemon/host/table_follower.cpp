@@ -3,7 +3,7 @@
 namespace plantain {
 namespace {
 
-constexpr Duration kPollInterval = 250ms;
+constexpr Duration kMainPollInterval = 250ms;
 
 }  // namespace
 
@@ -22,7 +22,7 @@ StepThread::Rest TableFollower::step() {
   bypass_->update();
   const Instant now = Instant::clock::now();
   if (bypass_->main().is_reading()) return {now};
-  return {now + kPollInterval, bypass_->main().descriptor()};
+  return {now + kMainPollInterval, bypass_->main().descriptor()};
 }
 
 }  // namespace plantain

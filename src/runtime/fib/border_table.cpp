@@ -10,7 +10,7 @@
 namespace plantain {
 namespace {
 
-constexpr std::size_t kRoutesPerStep = 256;
+constexpr std::size_t kChangesPerStep = 256;
 // Behind any default route of BGP's. FRR reads it as a distance of 254.
 constexpr std::uint32_t kDefaultRouteMetric = 254U << 24;
 constexpr Duration kGatewayInterval = 250ms;
@@ -62,9 +62,9 @@ Instant BorderTable::step() {
   }
   keep_shift(was_flushed, now);
   for (const IpPrefix& prefix : quick_returns_.take_ended(now)) place(prefix, now);
-  const std::vector<IpPrefix> changed = routes_.take_changed(kRoutesPerStep, now);
+  const std::vector<IpPrefix> changed = routes_.take_changed(kChangesPerStep, now);
   for (const IpPrefix& prefix : changed) place(prefix, now);
-  is_behind_ = changed.size() >= kRoutesPerStep;
+  is_behind_ = changed.size() >= kChangesPerStep;
   if (is_behind_) return now;
   // A check would remove the fences of an earlier life before their routes are back.
   return std::min({routes_.wanted().has_started() ? installed_.mend() : kNever, routes_.next_change(),

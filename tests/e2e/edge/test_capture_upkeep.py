@@ -82,7 +82,8 @@ def test_the_hosts_own_packets_reach_its_own_exit_and_no_others_pass_for_them(ne
                 "sysctl -qw net.ipv4.conf.all.arp_announce=2")
     site.a.stop()
     host.sh("ip route add default via 198.51.100.1 table 103; ip route del default;"
-            "ip tuntap add pl0 mode tap; ip link set pl0 up; ip address add 10.1.0.1/32 dev pl0;"
+            "ip link del pl0 || true; ip tuntap add pl0 mode tap; ip link set pl0 up;"
+            "ip address add 10.1.0.1/32 dev pl0;"
             "ip route add 203.0.113.0/24 via 240.112.0.9 dev pl0 onlink")
     site.a.file.write_text("kernel = { install_table = 254, advertise_table = 103 }\n" +
                            site.a.file.read_text().replace("[access]", '[access]\nsource_check = "off"'))
