@@ -1,7 +1,7 @@
 #include "runtime/fib/capture.hpp"
 
 #include <linux/fib_rules.h>
-#include <linux/if.h>
+#include <net/if.h>
 
 #include <map>
 #include <set>
