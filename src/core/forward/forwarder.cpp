@@ -119,9 +119,9 @@ class Forwarder::Engine {
     deliver_departures();
   }
 
-  [[gnu::flatten]] void inject(MutableByteView packets, Duration waited) {
+  [[gnu::flatten]] void inject(MutableByteView packets, Duration waited, RouterId named) {
     input_wait_ = if_notable(waited);
-    edge_.admit(packets, [this](ByteView packet, RouterId egress, std::optional<Stamp>* kept) {
+    edge_.admit(packets, named, [this](ByteView packet, RouterId egress, std::optional<Stamp>* kept) {
       originate_packet(packet, egress, kept);
     });
     input_wait_ = 0ns;
@@ -339,12 +339,18 @@ class Forwarder::Engine {
     const RouterId egress = record.header.egress;
     const RouteTable& routes = *table_.routes;
     return raw(egress) < routes.size() && routes[raw(egress)].distance >= kSuspectPenalty &&
-           table_.prefixes->egress_for_packet(record.payload, routes) != egress;
+           present_egress(record, routes) != egress;
+  }
+
+  // At a border, the one that it has may be the host's choice.
+  RouterId present_egress(const Record& record, const RouteTable& routes) const {
+    return table_.prefixes->egress_for(destination_of(record.payload), routes,
+                                       edge_.is_border() ? record.header.egress : RouterId::kNone);
   }
 
   // False if there is none, and it keeps the one that it had.
   bool choose_egress_anew(Record& record, const RouteTable& routes) {
-    const RouterId egress = table_.prefixes->egress_for_packet(record.payload, routes);
+    const RouterId egress = present_egress(record, routes);
     if (egress == RouterId::kNone || egress == record.header.egress) return egress != RouterId::kNone;
     record.header.egress = egress;
     set_stamp(record, {});
@@ -418,6 +424,7 @@ class Forwarder::Engine {
   // Its record has no address, by which it is known to be still outside.
   bool wait_to_enter(ByteView packet, CustomerEdge::Awaited awaited) {
     Record record{{.size = static_cast<std::uint16_t>(sizeof(RecordHeader) + packet.size())}, {}, packet};
+    record.header.egress = edge_.named();
     record.header.add_wait(input_wait_);
     return packet.size() <= kLargestJumbo &&
            wait_in(awaited == CustomerEdge::Awaited::kRouter ? for_routers_ : for_fragments_, record, {});
@@ -429,7 +436,7 @@ class Forwarder::Engine {
 
   void enter_after_wait(const Record& record) {
     input_wait_ = record.header.waited * RecordHeader::kWaitedUnit;
-    edge_.readmit(record.payload,
+    edge_.readmit(record.payload, record.header.egress,
                   [this](ByteView packet, RouterId egress) { originate_packet(packet, egress); });
     input_wait_ = 0ns;
   }
@@ -449,7 +456,7 @@ class Forwarder::Engine {
         links_.now(),
         [this](Record& record) {
           return has_entered(record) ? is_too_early(record) || awaits_router(record, next_hop_.decide(record))
-                                     : edge_.awaits_router(record.payload);
+                                     : edge_.awaits_router(record.payload, record.header.egress);
         },
         [this](Record& record, Arrival arrival) {
           if (!has_entered(record)) return enter_after_wait(record);
@@ -754,7 +761,9 @@ void Forwarder::receive_burst(ByteView datagrams, std::size_t segment_size, std:
 void Forwarder::receive_report(ByteView report, bool is_detoured) {
   engine_->links().receive_report(report, is_detoured);
 }
-void Forwarder::inject(MutableByteView ip_packets, Duration waited) { engine_->inject(ip_packets, waited); }
+void Forwarder::inject(MutableByteView ip_packets, Duration waited, RouterId named) {
+  engine_->inject(ip_packets, waited, named);
+}
 void Forwarder::send_probe(const Probe& probe) { engine_->send_probe(probe); }
 Instant Forwarder::advance() { return engine_->advance(); }
 

@@ -1,5 +1,5 @@
-// A router's TUN device, with a queue for each worker. One thread watches it and, if it is deleted, opens it
-// again; the workers then find their new queues waiting.
+// A router's TUN or TAP device, with a queue for each worker. One thread watches it and, if it is deleted,
+// opens it again; the workers then find their new queues waiting.
 #pragma once
 
 #include <atomic>
@@ -26,7 +26,7 @@ class TunDevice {
   };
 
   // As open(), but it goes on with the kept queues if they are this device's.
-  TunDevice(std::string name, unsigned queues, Kept kept = {});
+  TunDevice(std::string name, unsigned queues, DeviceKind kind = DeviceKind::kTun, Kept kept = {});
 
   // Creates the device, or attaches to one that is ready, and brings it up. Throws with a message for the
   // operator.
@@ -64,6 +64,7 @@ class TunDevice {
   bool apply_mtu() const;
 
   std::string name_;
+  const DeviceKind kind_;
   std::atomic<int> index_ = 0;
   std::atomic<int> mtu_ = kCustomerMtu;
   std::uint64_t dropped_sends_ = 0;  // The kernel's count, as last seen.
