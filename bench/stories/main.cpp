@@ -110,4 +110,11 @@ int run(int argc, char** argv) {
 }  // namespace
 }  // namespace plantain::sim
 
-int main(int argc, char** argv) { return plantain::sim::run(argc, argv); }
+int main(int argc, char** argv) {
+  try {
+    return plantain::sim::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "error: " << error.what() << '\n';
+    return 1;
+  }
+}

@@ -15,7 +15,8 @@ def summary(rows: list[list[float]]) -> str:
     _, early, lasting, later, lost, sent, settled, changes = zip(*rows)
     times = sorted(settled)
     return (f"n={len(rows)} lose 2-5s:{count_lossy(early):4} 5-10s:{count_lossy(lasting):4}"
-            f" later:{count_lossy(later):4} 5-10s mean:{sum(lasting) / len(rows):.3%} worst:{max(lasting):.1%}"
+            f" later:{count_lossy(later):4}"
+            f" 5-10s mean:{sum(lasting) / len(rows):.3%} worst:{max(lasting):.1%}"
             f" lost:{sum(lost):8.0f} ({sum(lost) / sum(sent):.2%})"
             f" settled p90/p99:{times[len(rows) * 9 // 10]}/{times[len(rows) * 99 // 100]}"
             f" changes:{sum(changes) / len(rows):.1f}")

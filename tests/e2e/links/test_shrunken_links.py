@@ -253,7 +253,8 @@ def test_tcp_that_fills_a_queue_of_a_second_at_once_ends_no_session(network):
     assert [near.port(far)["counters"]["times_down"] for near, far in ((a, b), (b, a))] == [0, 0]
 
 
-with_older_routers = pytest.mark.parametrize("older", ["", "a", "bc"], ids=["alone", "by 0.10.0", "beside 0.10.0"])
+with_older_routers = pytest.mark.parametrize("older", ["", "a", "bc"],
+                                             ids=["alone", "by 0.10.0", "beside 0.10.0"])
 
 
 @pytest.mark.root
