@@ -7,6 +7,26 @@ A story *lasts* if it loses over 0.1% from 5 to 10 s after its last step, and is
 **The decision** (rule B7). A link leaves, compares what its heirs now lose with what it spared, and measures afresh while loss goes on. The map says only whose loss a choice can affect.
 That replaces `ways_round`, `need_watch`, `overrun_watch`, the forwarder's sampling by port, and wire items 11 and 13.
 
+## Results
+
+No build after the first was measured on thousands of untouched stories. The later changes below were tuned on the hard stories of these seeds.
+
+| Runs | 0.10.0 | Trials | Build |
+| --- | --- | --- | --- |
+| 3,000 stories that last, twice | 20; 21 | 8; 12 | The first |
+| 2,000 others; the worst loss | | 6; 44% | With light flows spared |
+| 1,000 wide stories that last; the worst loss | 9; 44% | 4; 8% | The same |
+| 300 with TCP that last | 4 | 5 | The first |
+| 3,000 drawn schedules that fail | about 3, by its gate | 6, of which 0.10.0 fails at least 2 | Nearly the last |
+| 1,000 with transfers | 34 | 21 | The same. Merged with the release's other changes, 27 of about the first 780 failed. |
+| 230 draws of the saved schedules | 85 | 87 | The last but one |
+
+On 115 hard stories with four draws each, 31 runs lasted halfway through the changes, with a mean loss of 0.10%. At the end 42 did, with 0.43%. Which change cost that is not known.
+
+**Worse than 0.10.0, on real routers.** A link that loses 12 to 15%, which repair hides, counts as harmful and leaves.
+As the way round of a shrunken link it cost 10 to 14% against nothing. With a way round that others fill every 3 s, it cost 7% against 0.5%.
+The harm that decides is the worst case, and the likely one (`LossGauge::likely_harm`) is the thing to try.
+
 ## What 0.10.0's judges bought
 
 One was switched off at a time, on 600 stories.
