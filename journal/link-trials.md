@@ -7,8 +7,6 @@ A story *lasts* if it loses over 0.1% from 5 to 10 s after its last step, and is
 **The decision** (rule B7). A link leaves, compares what its heirs now lose with what it spared, and measures afresh while loss goes on. The map says only whose loss a choice can affect.
 That replaces `ways_round`, `need_watch`, `overrun_watch`, the forwarder's sampling by port, and wire items 11 and 13.
 
-RESULTS
-
 ## What 0.10.0's judges bought
 
 One was switched off at a time, on 600 stories.
@@ -48,6 +46,7 @@ Without fresh trials the mean lasting loss was 1.4%, against 0.5%.
 | Story 200202 | With two links out, traffic stayed on the losing one. | The loss of an heir that is out always counts. |
 | Story 400590 | A link left just as prices had relieved it. | It waits while its traffic falls or fits. On 624 stories the mean lasting loss fell from 0.158% to 0.082%, and the late ones rose from 54 to 61. |
 | A link that loses all data, on a busy host | Any loss of an heir ended its last resort, and explicit paths came back for a minute. | Its heirs must lose a larger share than it would. |
+| Seed 566 with transfers | A sound link of 4 Mbit/s failed every probe, since one jumbo poll overflowed its queue of 10 ms. | Polls are no larger than data would be. |
 | A neighbour that is a fifth short of CPU | Its probe asked for less than the traffic, and passed. | It asks for 1.5 times what the neighbour took. |
 
 ## What failed
