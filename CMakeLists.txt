@@ -19,9 +19,6 @@ find_program(CCACHE ccache)
 if(CCACHE)
   # With paths relative to the tree, all clones and worktrees share what any of them has compiled.
   set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${CCACHE})
-  if(PLANTAIN_SANITIZE) # ccache needs these for precompiled headers.
-    list(INSERT CMAKE_CXX_COMPILER_LAUNCHER 1 CCACHE_SLOPPINESS=pch_defines,time_macros CCACHE_DEPEND=1)
-  endif()
 endif()
 
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
@@ -42,6 +39,10 @@ if(PLANTAIN_SANITIZE)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>) # Instrumented <regex> trips it.
   add_compile_options(-fsanitize=${PLANTAIN_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
   add_link_options(-fsanitize=${PLANTAIN_SANITIZE})
+  # A library's files compile in under half the time together, so their private names must differ.
+  set(PLANTAIN_UNITY_BUILD ON)
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 10 CACHE STRING "Files that are compiled together; 0 is a whole folder")
+  add_compile_options(-Wno-shadow $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 endif()
 
 include(cmake/Modules.cmake)

@@ -9,33 +9,14 @@ function(plantain_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# Sanitized builds start each file from the common headers, precompiled. The other builds find a missing #include.
-function(plantain_precompile target set)
-  if(NOT PLANTAIN_SANITIZE OR PLANTAIN_FUZZ)
-    return()
-  endif()
-  if(NOT TARGET precompiled_${set})
-    file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/precompiled.cpp CONTENT "")
-    add_library(precompiled_${set} OBJECT ${PROJECT_BINARY_DIR}/precompiled.cpp)
-    target_link_libraries(precompiled_${set} PRIVATE fmt::fmt ${ARGN})
-    target_precompile_headers(precompiled_${set} PRIVATE ${precompiled_${set}_headers})
-  endif()
-  target_precompile_headers(${target} REUSE_FROM precompiled_${set})
-endfunction()
-set(precompiled_library_headers
-  <algorithm> <array> <atomic> <chrono> <cmath> <deque> <filesystem> <functional> <map> <memory> <optional> <set>
-  <span> <string> <variant> <vector> <absl/container/btree_map.h> <absl/container/inlined_vector.h> <fmt/format.h>)
-set(precompiled_test_headers ${precompiled_library_headers} <random> <gmock/gmock.h>)
-
 # plantain_library(NAME DEPENDENCY...): the folder's sources, except main.cpp, as plantain_NAME.
 function(plantain_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp *.hpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(plantain_${name} STATIC ${sources})
-  set_target_properties(plantain_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  set_target_properties(plantain_${name} PROPERTIES LINKER_LANGUAGE CXX UNITY_BUILD "${PLANTAIN_UNITY_BUILD}")
   target_include_directories(plantain_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(plantain_${name} PUBLIC ${ARGN})
-  plantain_precompile(plantain_${name} library)
 endfunction()
 
 # plantain_tests(NAME DEPENDENCY...): the sources in and under the folder as the GoogleTest program NAME_tests.
@@ -52,7 +33,6 @@ function(plantain_tests name)
     endif()
   endforeach()
   target_link_libraries(${name}_tests PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  plantain_precompile(${name}_tests test GTest::gmock)
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name})
 endfunction()
 

@@ -548,6 +548,7 @@ struct Restarting : Edge {
 
   std::vector<std::size_t> sizes_delivered() const {
     std::vector<std::size_t> sizes;
+    sizes.reserve(network.deliveries.size());
     for (const auto& delivery : network.deliveries) sizes.push_back(delivery.packet.size());
     return sizes;
   }

@@ -390,9 +390,8 @@ class Forwarder::Engine {
       const std::optional<Decision> onward = handle_own_kinds(record, decision);
       if (!onward) return;
       decision = *onward;
-    } else if (decision.drop == PacketDrop::kTrail && hold(record, arrival)) {
-      return;
-    } else if (awaits_router(record, decision) && wait_in(for_routers_, record, arrival)) {
+    } else if ((decision.drop == PacketDrop::kTrail && hold(record, arrival)) ||
+               (awaits_router(record, decision) && wait_in(for_routers_, record, arrival))) {
       return;
     } else if (!table_.sampled_ports.empty()) [[unlikely]] {
       sample_for(decision.port, record);

@@ -9,7 +9,7 @@
 namespace plantain {
 namespace {
 
-constexpr std::size_t kCacheLine = 64;
+constexpr std::size_t kCacheLineBytes = 64;
 constexpr std::size_t kBucketSize = 7;
 // Each bucket is swept this often, or an old entry would seem new when the ticks come round.
 constexpr std::size_t kSweepTicks = 1 << 13;
@@ -24,7 +24,7 @@ constexpr std::size_t buckets_in(unsigned table) {
   return std::size_t{1} << (table < kFirstBits.size() ? kFirstBits[table] : table + 15);
 }
 
-constexpr std::size_t bytes_in(unsigned table) { return buckets_in(table) * kCacheLine; }
+constexpr std::size_t bytes_in(unsigned table) { return buckets_in(table) * kCacheLineBytes; }
 
 // A full bucket spills into the next. So many are full in a row when a small table is about 40% full, and a
 // large one 60%.
@@ -112,7 +112,7 @@ void RecentDeliveries::map(unsigned table) {
 }
 
 RecentDeliveries::Bucket& RecentDeliveries::bucket(unsigned table, std::uint64_t index) const {
-  static_assert(sizeof(Bucket) == kCacheLine);
+  static_assert(sizeof(Bucket) == kCacheLineBytes);
   return tables_[table].buckets[index & tables_[table].mask];
 }
 

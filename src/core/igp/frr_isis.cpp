@@ -239,7 +239,7 @@ void infer_subnets(std::vector<IgpRouter>& routers) {
   }
 }
 
-std::string version(const AskFrr& ask) {
+std::string isis_version(const AskFrr& ask) {
   std::string text;
   for_each_line(ask("show isis database"), [&](const Words& words, bool is_indented) {
     const std::optional<Heading> heading = Heading::of(words, is_indented);
@@ -248,7 +248,7 @@ std::string version(const AskFrr& ask) {
   return text;
 }
 
-std::vector<IgpArea> database(const AskFrr& ask) {
+std::vector<IgpArea> isis_database(const AskFrr& ask) {
   std::vector<std::pair<std::string, std::vector<Lsp>>> levels;
   LspReader reader;
   for_each_line(ask("show isis database detail"), [&](const Words& words, bool is_indented) {
@@ -271,6 +271,6 @@ std::vector<IgpArea> database(const AskFrr& ask) {
 
 }  // namespace
 
-const FrrDialect kFrrIsis{"isisd", version, database};
+const FrrDialect kFrrIsis{"isisd", isis_version, isis_database};
 
 }  // namespace plantain

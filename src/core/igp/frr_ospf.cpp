@@ -87,7 +87,7 @@ void for_each_area(const std::string& answer, const char* where, const Read& rea
 }
 
 // The sum of checksums alone would miss an LSA that has aged out.
-std::string version(const AskFrr& ask) {
+std::string ospf_version(const AskFrr& ask) {
   std::string text;
   for_each_area(ask("show ip ospf json"), "/areas",
                 [&](const std::string& name, const json& area, const json& /*all*/) {
@@ -98,7 +98,7 @@ std::string version(const AskFrr& ask) {
   return text;
 }
 
-std::vector<IgpArea> database(const AskFrr& ask) {
+std::vector<IgpArea> ospf_database(const AskFrr& ask) {
   std::map<std::string, json> lans;
   for_each_area(ask("show ip ospf database network json"), "/networkLinkStates/areas",
                 [&](const std::string& name, const json& lsas, const json& /*all*/) { lans[name] = lsas; });
@@ -114,6 +114,6 @@ std::vector<IgpArea> database(const AskFrr& ask) {
 
 }  // namespace
 
-const FrrDialect kFrrOspf{"ospfd", version, database};
+const FrrDialect kFrrOspf{"ospfd", ospf_version, ospf_database};
 
 }  // namespace plantain

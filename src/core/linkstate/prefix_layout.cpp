@@ -10,8 +10,8 @@ namespace plantain {
 namespace {
 
 // Each is about a millisecond of work. A million prefixes at once would silence the router for several beats.
-constexpr std::size_t kPartsPerSlice = 128;
-constexpr std::size_t kChangesPerSlice = kPartsPerSlice * kPrefixesPerPart;
+constexpr std::size_t kLaidOutPerSlice = 128;
+constexpr std::size_t kChangesPerSlice = kLaidOutPerSlice * kPrefixesPerPart;
 constexpr std::ptrdiff_t kUnchangedPerSlice = 250'000;
 constexpr std::size_t kSurveyedPerSlice = 50'000;
 // Bounds what surveys cost for each prefix that goes.
@@ -70,7 +70,7 @@ PrefixLayout::Edits PrefixLayout::take_slice() {
 void PrefixLayout::sweep(Edits& edits) {
   const std::vector<IpPrefix>& before = before_.sorted();
   const std::vector<IpPrefix>& target = target_.sorted();
-  const std::size_t most_parts = edits.size() + kPartsPerSlice;
+  const std::size_t most_parts = edits.size() + kLaidOutPerSlice;
   std::size_t changes = 0;
   std::ptrdiff_t unchanged = 0;
   while (changes < kChangesPerSlice && unchanged < kUnchangedPerSlice) {
@@ -110,7 +110,7 @@ void PrefixLayout::sweep(Edits& edits) {
 // A delta's removals are forgotten first, but leave their parts last.
 void PrefixLayout::apply_deltas(Edits& edits) {
   for (std::size_t changes = 0;
-       !deltas_.empty() && changes < kChangesPerSlice && edits.size() < kPartsPerSlice; ++changes) {
+       !deltas_.empty() && changes < kChangesPerSlice && edits.size() < kLaidOutPerSlice; ++changes) {
     const auto& [added, removed, groups] = deltas_.front();
     const std::size_t end_of_added = removed.size() + added.size();
     if (delta_at_ < removed.size()) {
@@ -144,7 +144,7 @@ void PrefixLayout::note_forgotten(const IpPrefix& prefix) {
 
 // Prefixes go in another order than they came. Taken in that order, each would rewrite a part.
 void PrefixLayout::displace_forgotten(Edits& edits) {
-  for (std::size_t parts = 0; parts < kPartsPerSlice && !forgotten_.empty(); ++parts) {
+  for (std::size_t parts = 0; parts < kLaidOutPerSlice && !forgotten_.empty(); ++parts) {
     const auto next = forgotten_.upper_bound(last_cleared_);
     const auto part = forgotten_.extract(next != forgotten_.end() ? next : forgotten_.begin());
     last_cleared_ = part.key();

@@ -5,7 +5,7 @@
 namespace plantain {
 namespace {
 
-constexpr std::size_t kPartsPerSlice = 256;
+constexpr std::size_t kTombstonesPerSlice = 256;
 
 bool is_older(const Advert& part, const Advert& tombstone) {
   return compare_sequences(part.version().sequence, tombstone.version().sequence) < 0;
@@ -40,7 +40,7 @@ std::vector<Advert> Tombstones::take_slice() {
   if (tombstone == nullptr) return emptied;  // It lives, and has said so.
   const auto end = database_.adverts().upper_bound({router, UINT16_MAX});
   for (auto part = database_.adverts().lower_bound({router, first}); part != end; ++part) {
-    if (emptied.size() == kPartsPerSlice) {
+    if (emptied.size() == kTombstonesPerSlice) {
       next_part_.emplace(router, part->first.part);
       break;
     }

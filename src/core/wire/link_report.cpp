@@ -6,7 +6,7 @@
 namespace plantain {
 namespace {
 
-enum class ItemType : std::uint8_t {
+enum class ReportItemType : std::uint8_t {
   kEnd,
   kAcknowledgement,
   kPoll,
@@ -22,7 +22,7 @@ enum class ItemType : std::uint8_t {
 };
 
 template <typename WriteBody>
-void append_item(Bytes& out, ItemType type, std::size_t traffic_class, WriteBody write_body) {
+void append_item(Bytes& out, ReportItemType type, std::size_t traffic_class, WriteBody write_body) {
   append(out, type, static_cast<std::uint8_t>(traffic_class), std::uint16_t{0});
   const std::size_t body = out.size();
   write_body();
@@ -95,41 +95,41 @@ std::optional<std::uint32_t> read_trailing_number(ByteReader rest) {
 }
 
 // Other types are skipped, and so are bytes after the fixed fields, so that a later version may add some.
-bool read_item(ItemType type, ByteReader item, ClassReport& report) {
+bool read_item(ReportItemType type, ByteReader item, ClassReport& report) {
   switch (type) {
-    case ItemType::kAcknowledgement:
+    case ReportItemType::kAcknowledgement:
       report.acknowledgement = read_acknowledgement(item);
       return report.acknowledgement && item.ok();
-    case ItemType::kMoreGaps:
+    case ReportItemType::kMoreGaps:
       return report.acknowledgement && read_more_gaps(item, *report.acknowledgement) && item.ok();
-    case ItemType::kPoll:
+    case ReportItemType::kPoll:
       report.poll = read_poll(item);
       report.poll->last_sent = read_trailing_number(item);
       break;
-    case ItemType::kPollAnswer:
+    case ReportItemType::kPollAnswer:
       report.answer = {read_poll(item), item.read<std::uint32_t>()};
       break;
-    case ItemType::kLimits:
+    case ReportItemType::kLimits:
       report.limits = {item.read<std::uint64_t>(), item.read<std::uint64_t>()};
       break;
-    case ItemType::kDuplicates:
+    case ReportItemType::kDuplicates:
       report.duplicates = item.read<std::uint32_t>();
       break;
-    case ItemType::kDroppedHere:
+    case ReportItemType::kDroppedHere:
       report.dropped_here = item.read<std::uint32_t>();
       break;
-    case ItemType::kGrant:
+    case ReportItemType::kGrant:
       report.grant = item.read<std::uint64_t>();
       break;
-    case ItemType::kOverloaded:
+    case ReportItemType::kOverloaded:
       report.is_overloaded = true;
       report.is_behind = !item.at_end() && (item.read<std::uint8_t>() & 1) != 0;
       break;
-    case ItemType::kInquiry:
+    case ReportItemType::kInquiry:
       report.inquiry = {item.read<std::uint64_t>(), (item.read<std::uint8_t>() & 1) != 0,
                         item.read<std::uint64_t>()};
       break;
-    case ItemType::kTestimony:
+    case ReportItemType::kTestimony:
       report.testimony = {item.read<std::uint64_t>(), (item.read<std::uint8_t>() & 1) != 0};
       break;
     default:
@@ -144,36 +144,38 @@ void append_link_report(Bytes& out, const LinkReport& report) {
   for (std::size_t index = 0; index < report.size(); ++index) {
     const ClassReport& part = report[index];
     if (const auto& ack = part.acknowledgement) {
-      append_item(out, ItemType::kAcknowledgement, index, [&] { append_acknowledgement(out, *ack); });
-      if (ack->mapped > 0) append_item(out, ItemType::kMoreGaps, index, [&] { append_more_gaps(out, *ack); });
+      append_item(out, ReportItemType::kAcknowledgement, index, [&] { append_acknowledgement(out, *ack); });
+      if (ack->mapped > 0)
+        append_item(out, ReportItemType::kMoreGaps, index, [&] { append_more_gaps(out, *ack); });
     }
     if (const auto& poll = part.poll) {
-      append_item(out, ItemType::kPoll, index, [&] {
+      append_item(out, ReportItemType::kPoll, index, [&] {
         append(out, poll->number, poll->stamp);
         if (poll->last_sent) append(out, *poll->last_sent);
       });
     }
     if (const auto& answer = part.answer) {
-      append_item(out, ItemType::kPollAnswer, index,
+      append_item(out, ReportItemType::kPollAnswer, index,
                   [&] { append(out, answer->poll.number, answer->poll.stamp, answer->polls_heard); });
     }
     if (const auto& limits = part.limits) {
-      append_item(out, ItemType::kLimits, index, [&] { append(out, limits->floor, limits->fence); });
+      append_item(out, ReportItemType::kLimits, index, [&] { append(out, limits->floor, limits->fence); });
     }
     if (part.is_overloaded)
-      append_item(out, ItemType::kOverloaded, index, [&] { append(out, std::uint8_t{part.is_behind}); });
+      append_item(out, ReportItemType::kOverloaded, index,
+                  [&] { append(out, std::uint8_t{part.is_behind}); });
     if (part.duplicates > 0)
-      append_item(out, ItemType::kDuplicates, index, [&] { append(out, part.duplicates); });
+      append_item(out, ReportItemType::kDuplicates, index, [&] { append(out, part.duplicates); });
     if (part.dropped_here > 0)
-      append_item(out, ItemType::kDroppedHere, index, [&] { append(out, part.dropped_here); });
+      append_item(out, ReportItemType::kDroppedHere, index, [&] { append(out, part.dropped_here); });
     if (const auto& grant = part.grant)
-      append_item(out, ItemType::kGrant, index, [&] { append(out, *grant); });
+      append_item(out, ReportItemType::kGrant, index, [&] { append(out, *grant); });
     if (const auto& inquiry = part.inquiry) {
-      append_item(out, ItemType::kInquiry, index,
+      append_item(out, ReportItemType::kInquiry, index,
                   [&] { append(out, inquiry->stamp, inquiry->is_repeated, inquiry->last_direct); });
     }
     if (const auto& word = part.testimony)
-      append_item(out, ItemType::kTestimony, index, [&] { append(out, word->stamp, word->is_deaf); });
+      append_item(out, ReportItemType::kTestimony, index, [&] { append(out, word->stamp, word->is_deaf); });
   }
 }
 
@@ -181,8 +183,8 @@ std::optional<LinkReport> decode_link_report(ByteView body) {
   std::optional<LinkReport> report(std::in_place);
   ByteReader reader(body);
   while (!reader.at_end()) {
-    const auto type = reader.read<ItemType>();
-    if (type == ItemType::kEnd) break;
+    const auto type = reader.read<ReportItemType>();
+    if (type == ReportItemType::kEnd) break;
     const auto index = reader.read<std::uint8_t>();
     const ByteReader item(reader.take(reader.read<std::uint16_t>()));
     if (!reader.ok() || (index < kTrafficClasses && !read_item(type, item, (*report)[index]))) {

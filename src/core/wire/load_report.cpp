@@ -10,8 +10,9 @@ constexpr std::uint8_t kPriceItem = 2;
 constexpr std::uint8_t kLoadItem = 8;
 constexpr std::uint8_t kLongLinkItem = 12;
 constexpr std::uint8_t kRefusedClassesItem = 15;
-constexpr std::size_t kEntrySize = 4;
-constexpr std::size_t kMostEntries = (kMaxAdvertSize - 192) / kEntrySize;  // Beside headers and other items.
+constexpr std::size_t kLoadEntrySize = 4;
+constexpr std::size_t kMostEntries =
+    (kMaxAdvertSize - 192) / kLoadEntrySize;  // Beside headers and other items.
 
 constexpr std::uint16_t kFullBit = 0x8000;
 constexpr double kCodesPerDoubling = 512;
@@ -32,11 +33,11 @@ AdvertContent encode_load_report(const LoadReport& report) {
   }
   Bytes refused;
   for (const LinkPrice& link : report) {
-    if (link.refused_classes != 0 && prices.size() + refused.size() < kMostEntries * kEntrySize)
+    if (link.refused_classes != 0 && prices.size() + refused.size() < kMostEntries * kLoadEntrySize)
       append(refused, link.port, link.refused_classes, std::uint16_t{0});
   }
   const std::size_t taken = prices.size() + refused.size();
-  if (const std::size_t most = kMostEntries - std::min(taken / kEntrySize, kMostEntries);
+  if (const std::size_t most = kMostEntries - std::min(taken / kLoadEntrySize, kMostEntries);
       rated.size() > most) {
     std::ranges::stable_sort(rated, std::greater(), &LinkPrice::fullness_percent);
     rated.resize(most);
@@ -46,7 +47,7 @@ AdvertContent encode_load_report(const LoadReport& report) {
 
   Bytes long_links;
   for (const LinkPrice& link : report) {
-    if (link.round_trip_ms != 0 && taken + loads.size() + long_links.size() < kMostEntries * kEntrySize)
+    if (link.round_trip_ms != 0 && taken + loads.size() + long_links.size() < kMostEntries * kLoadEntrySize)
       append(long_links, link.port, link.traffic_bits, link.round_trip_ms);
   }
 

@@ -74,12 +74,13 @@ int at_address(int (*call)(int, const sockaddr*, socklen_t), const FileDescripto
 }
 
 // The end of the connection tells the next life that the address is free, and that no copy is left.
-void hand_over(std::vector<FileDescriptor> kept, const FileDescriptor& next_life) {
+void hand_over(std::vector<FileDescriptor>&& kept, const FileDescriptor& next_life) {
   ::close(kListener);
   std::vector<int> numbers;
   numbers.reserve(kept.size());
   for (const FileDescriptor& each : kept) numbers.push_back(each.get());
   send_descriptors(next_life.get(), numbers);
+  kept.clear();
 }
 
 // A service manager that has told both processes to stop is waiting for both.

@@ -11,7 +11,7 @@
 namespace plantain {
 namespace {
 
-constexpr Duration kReviewInterval = 50ms;
+constexpr Duration kPacingReviewInterval = 50ms;
 constexpr Duration kShortestPause = 100us;
 constexpr Duration kLongestPause = 8ms;
 constexpr Duration kFixedPause = 1ms;
@@ -66,7 +66,7 @@ void BatchPacer::note_round(Instant now, std::size_t bytes) {
   last_round_ = bytes;
   bytes_since_review_ += bytes;
   ++rounds_since_review_;
-  if (now >= last_review_ + kReviewInterval) review(now);
+  if (now >= last_review_ + kPacingReviewInterval) review(now);
 }
 
 Duration BatchPacer::pause() const {

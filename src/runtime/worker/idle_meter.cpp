@@ -15,7 +15,7 @@ namespace {
 constexpr double kTicksPerSecond = 100;
 // The kernel counts in whole ticks, and a look costs as much as two rounds.
 constexpr Duration kFirstPeriod = 100ms;
-constexpr Duration kPeriod = 400ms;
+constexpr Duration kIdlePeriod = 400ms;
 constexpr Duration kOutOfDate = 2s;
 
 // Threads for each core.
@@ -65,7 +65,7 @@ bool is_run_queue_long() {
 std::optional<double> IdleMeter::idle_share(Instant now) {
   if (!has_quota_) has_quota_ = has_cpu_quota();
   if (*has_quota_) return 0;
-  if (now < last_look_ + (share_ ? kPeriod : kFirstPeriod)) return share_;
+  if (now < last_look_ + (share_ ? kIdlePeriod : kFirstPeriod)) return share_;
   std::ifstream statistics("/proc/stat");
   const CoreTicks ticks = ticks_of(own_cores(), statistics);
   const auto passed = static_cast<double>(std::max<std::int64_t>(ticks.all - last_.all, 1));

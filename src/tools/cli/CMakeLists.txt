@@ -5,3 +5,5 @@ plantain_library(cli plantain_admin plantain_config plantain_map plantain_runner
 add_executable(plantain main.cpp)
 target_compile_definitions(plantain PRIVATE PLANTAIN_DESCRIPTION="${PROJECT_DESCRIPTION}")
 target_link_libraries(plantain PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,plantain_cli>")
+# Its files all use the same private names.
+set_target_properties(plantain_cli PROPERTIES UNITY_BUILD OFF)

@@ -17,7 +17,7 @@ namespace {
 constexpr double kTickSeconds = LinkPricer::kInterval / 1.0s;
 // The mean of packets' squared sizes over the mean of their sizes, for a usual mixture.
 constexpr double kBytesOfVariance = 900;
-constexpr double kPacedShare = 0.99;
+constexpr double kModelledPace = 0.99;
 constexpr double kTolerableLoss = 0.001;
 constexpr double kLoadStep = 1.02;
 constexpr int kTicksToSettle = 80;
@@ -84,7 +84,7 @@ struct LoadModel::State {
         LinkReading& reading = readings[edge];
         reading.rate = room_on(edge) * settings.bytes_per_second;
         reading.offered_bytes += bytes + chance(random) * std::sqrt(bytes * kBytesOfVariance);
-        reading.refused_bytes += std::max(bytes - kPacedShare * reading.rate * kTickSeconds, 0.0);
+        reading.refused_bytes += std::max(bytes - kModelledPace * reading.rate * kTickSeconds, 0.0);
         const std::uint16_t before = pricers[edge].price_for({}).steps;
         if (last_risen.size() > (std::ranges::binary_search(last_risen, edge) ? 1U : 0U))
           pricers[edge].note_rise_elsewhere();
@@ -165,7 +165,7 @@ LoadTick LoadModel::tick() {
   result.moved_share = std::accumulate(moved.begin(), moved.end(), 0.0);
   result.mean_cost = state.total_cost() / state.default_cost;
   for (EdgeIndex edge = 0; edge < state.loads.size(); ++edge) {
-    result.lost_share += std::max(state.loads[edge] - kPacedShare * state.room_on(edge), 0.0);
+    result.lost_share += std::max(state.loads[edge] - kModelledPace * state.room_on(edge), 0.0);
     result.fullest_link = std::max(result.fullest_link, state.loads[edge] / state.room_on(edge));
     result.priced_links += state.pricers[edge].has_price() ? 1 : 0;
   }

@@ -11,7 +11,7 @@ constexpr int kFormatVersion = 1;
 
 Json json_of(const PairTally& tally) { return {{"pairs", tally.pairs}, {"traffic", tally.traffic}}; }
 
-Json names_of(std::span<const NodeIndex> routers, const Topology& topology) {
+Json name_list(std::span<const NodeIndex> routers, const Topology& topology) {
   Json names = Json::array();
   for (const NodeIndex router : routers) names.push_back(topology.routers()[router].name);
   return names;
@@ -41,7 +41,7 @@ Json json_of(const RiskCut& cut, const Topology& topology) {
   Json json{{"risk_group", cut.group}};
   json.update(json_of(cut.lost));
   for (const std::vector<NodeIndex>& island : cut.islands)
-    json["islands"].push_back(names_of(island, topology));
+    json["islands"].push_back(name_list(island, topology));
   for (const auto& [from, to] : cut.first_pairs)
     json["first_pairs"].push_back(
         {{"from", topology.routers()[from].name}, {"to", topology.routers()[to].name}});
@@ -62,7 +62,7 @@ std::string to_json(const RolloutPlan& plan, const Topology& topology) {
             {"undecided", json_of(plan.census.undecided)},
             {"stuck", Json::array()},
             {"cures", Json::array()},
-            {"order", names_of(plan.order, topology)},
+            {"order", name_list(plan.order, topology)},
             {"stages", Json::array()}};
   if (plan.capacity) json["capacity"] = json_of(*plan.capacity, plan.is_in_mbps, topology);
   if (!topology.risk_groups().empty()) json["risk_cuts"] = Json::array();
@@ -70,13 +70,13 @@ std::string to_json(const RolloutPlan& plan, const Topology& topology) {
   if (plan.offered_mbps) json["offered_mbps"] = *plan.offered_mbps;
   if (plan.relief)
     json["relief"] = {{"is_enough", plan.relief->is_enough},
-                      {"upgrades", names_of(plan.relief->upgrades, topology)}};
+                      {"upgrades", name_list(plan.relief->upgrades, topology)}};
   for (std::size_t index = 0; index < plan.census.stuck.size(); ++index) {
     const StuckPair& pair = plan.census.stuck[index];
     json["stuck"].push_back({{"from", name(pair.from)},
                              {"to", name(pair.to)},
                              {"search", name_of(pair.status)},
-                             {"cured_by", names_of(plan.cures.by_pair[index], topology)}});
+                             {"cured_by", name_list(plan.cures.by_pair[index], topology)}});
   }
   for (const CureStep& step : plan.cures.steps) {
     json["cures"].push_back({{"router", name(step.router)}, {"pairs", step.pairs}});

@@ -19,7 +19,7 @@
 namespace plantain {
 namespace {
 
-constexpr double kTolerableLoss = 0.001;
+constexpr double kLossAtEquilibrium = 0.001;
 // Traffic on a detour needs more room than it takes: its headers are longer, and shares never quite settle.
 // This is the one figure fitted to measurements; see journal/plan-capacity.md.
 constexpr double kRoomOnDetour = 1.1;
@@ -340,11 +340,11 @@ double most_traffic(const EdgeLoads& loads, std::span<const double> capacities) 
   double load = 0;
   double capacity = 0;
   for (const auto& [traffic, edge] : full_at) {
-    if (load * traffic - capacity > kTolerableLoss * traffic) break;
+    if (load * traffic - capacity > kLossAtEquilibrium * traffic) break;
     load += loads[edge];
     capacity += capacities[edge];
   }
-  return load > kTolerableLoss ? capacity / (load - kTolerableLoss) : 0;
+  return load > kLossAtEquilibrium ? capacity / (load - kLossAtEquilibrium) : 0;
 }
 
 Equilibrium find_equilibrium(const Graph& graph, const OwnViews& views, std::span<const double> capacities,

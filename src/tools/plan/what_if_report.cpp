@@ -12,7 +12,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::size_t kShown = 20;
+constexpr std::size_t kRowsShown = 20;
 
 std::string mbps(double rate) { return std::isinf(rate) ? "-" : fmt::format("{:.2f}", rate); }
 
@@ -68,14 +68,14 @@ std::string doubts_text(const LoadPlan& plan) {
 }
 
 std::string rest_text(std::size_t count) {
-  return count > kShown ? fmt::format("and {} more; --json lists all\n", count - kShown) : "";
+  return count > kRowsShown ? fmt::format("and {} more; --json lists all\n", count - kRowsShown) : "";
 }
 
 std::string links_text(const LoadPlan& plan) {
   std::vector<EdgeIndex> edges = edges_by_load(plan);
   std::erase_if(edges, [&](EdgeIndex edge) { return plan.throughput.arriving[edge] < 1e-9; });
   TextTable table({"Link", "Carries (Mbit/s)", "Capacity", "Full", "Drops"});
-  for (const EdgeIndex edge : std::span(edges).first(std::min(kShown, edges.size()))) {
+  for (const EdgeIndex edge : std::span(edges).first(std::min(kRowsShown, edges.size()))) {
     const double capacity = plan.network.capacity_of(edge);
     table.add_row({edge_text(edge, plan.network), mbps(plan.throughput.carried_on(edge)), mbps(capacity),
                    std::isinf(capacity) ? "-" : fmt::format("{:.0f}%", 100 * plan.throughput.fullness[edge]),
@@ -89,7 +89,7 @@ std::string costs_text(const std::vector<FailureCost>& costs, const WhatIf& netw
                    "Most of that on"});
   std::size_t harmful = 0;
   for (const auto& [failure, throughput, full] : costs) {
-    if (throughput.lost() == 0 || ++harmful > kShown) continue;
+    if (throughput.lost() == 0 || ++harmful > kRowsShown) continue;
     table.add_row({failure.name, std::string(failure.kind), mbps(throughput.lost()),
                    mbps(throughput.of_failed_routers),
                    mbps(throughput.unroutable - throughput.of_failed_routers), mbps(throughput.dropped),

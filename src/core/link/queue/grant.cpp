@@ -21,7 +21,7 @@ constexpr double kHarmlessRate = kSlowestLink;
 constexpr double kLongestWaitSeconds = 0.5;
 
 // Both are in seconds of the grant.
-constexpr double kLongestBurst = 0.1;
+constexpr double kGrantedBurstSeconds = 0.1;
 constexpr double kDebtForEachHop = 0.05;
 constexpr double kMostHopsCounted = 6;
 
@@ -72,7 +72,7 @@ bool Grantee::admits(Minorities::Kind kind, unsigned hops, std::size_t bytes, In
     // A worker that seldom gets a core may use all that was granted since its last round.
     const Duration missed = std::min(now - std::exchange(credited_, now + kInstalment), kOverloadLasts);
     const double credit = rate_ * ((missed + kInstalment) / 1.0s);
-    balance_ = std::min(balance_ + credit, std::max(rate_ * kLongestBurst, credit));
+    balance_ = std::min(balance_ + credit, std::max(rate_ * kGrantedBurstSeconds, credit));
   }
   const double most_debt = rate_ * kDebtForEachHop * std::min<double>(hops, kMostHopsCounted);
   if (balance_ <= -most_debt && !minorities_.include(kind)) return false;
