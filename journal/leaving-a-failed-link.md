@@ -23,6 +23,11 @@ The deadline was 1.4 s at first. That withdrew a link whose host had stated 1.5 
 **What no sender can know.** Answers to what left before a cut may go on arriving from a queue. The wait for the next counts from the last of them, so a queue of over 1.2 s can delay the news past 2 s.
 Until it has drained, the sender sees the same datagrams as on a sound link. The promise assumes round trips well under a second.
 
+## Still open: a goodbye that is missed
+
+A stop may take 1.6 s (R7), and a neighbour that misses the goodbye needs 0.8 s more. The promise counts from the order to stop. `MissedGoodbye.*` shows it. No cure was built.
+A shorter wait would lose distant sources' packets, and a repeated goodbye can be missed too. The likely cure is to say in the beats that the router is stopping, so that the neighbour takes its next silence for the goodbye.
+
 ## The other sentences that were eased with it
 
 | Sentence | Finding |

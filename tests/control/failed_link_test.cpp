@@ -1,7 +1,9 @@
 // Promise 3: customers' packets leave a failed link within 2 s, whatever excuses its silence has.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/numbered_prefixes.hpp"
+#include "core/control/stop_watch.hpp"
 
 namespace plantain {
 namespace {
@@ -88,6 +90,28 @@ TEST_P(FailedLink, ThatWasOnlyLateReturnsWithItsFirstAnswer) {
   net.run(3 * net.delay + 250ms);
   EXPECT_EQ(owner_seen_by(net[0], 0), kOwner);
   EXPECT_EQ(net[0].plane->ports()[0].counters.times_down, 0);
+}
+
+// The link is left within a second of the router's going. But the promise counts from the order to stop.
+TEST(MissedGoodbye, StillLeavesALinkInUseOverTwoSecondsAfterTheOrderToStop) {
+  FakeNetwork net(3, {{0, 1}, {1, 2}});
+  net.carries_data = true;
+  net.start_all();
+  const Instant ordered = net.now();
+  StopWatch watch(net[1].settings.timers, ordered);
+  ForwardCounters transit;
+  const auto may_go = [&] {
+    transit.passed_on.add();
+    return net.now() >= watch.next_look() && watch.may_go(*net[1].plane, transit, net.now());
+  };
+  net.run_until(may_go, 5s);
+  net.lose = [](const Flight& flight) { return flight.from == 1; };
+  net[1].plane->leave(net.now());
+  net[1].paused = true;
+  EXPECT_LT(net.run_until([&] { return net[0].route_to(1) == 0; }, 5s), 1s);
+  const auto taken = (net.now() - ordered) / 1ms;
+  EXPECT_LT(taken, 2600);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, 2000), "taken");
 }
 
 }  // namespace
