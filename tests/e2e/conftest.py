@@ -10,6 +10,9 @@ from calm_host import Patience
 from routers import Network
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+# These take over a minute each. Started late, one would be left running alone.
+LONGEST_FILES = {"test_bgp_example", "test_shrunken_links", "test_memory", "test_wrong_exits", "test_lab",
+                 "test_operator_commands", "test_stock_upgrades", "test_prefix_groups", "test_daemon"}
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -17,6 +20,7 @@ def pytest_collection_modifyitems(items):
     for item in items:
         if "simulate" in item.fixturenames and "network" not in item.fixturenames:
             item.add_marker("simulated")
+    items.sort(key=lambda item: item.path.stem not in LONGEST_FILES)
 
 
 def pytest_runtest_setup(item):

@@ -26,8 +26,11 @@ class Capture:
 
     def read(self, display_filter, *fields, options=()):
         """One tuple for each frame. A field that recurs in it has its values joined by commas."""
+        # Or tshark follows a busy capture for as long as that grows.
+        snapshot = self.file.with_stem("snapshot")
+        snapshot.write_bytes(self.file.read_bytes())
         result = subprocess.run(
-            ["tshark", "-n", "-X", f"lua_script:{self.dissector}", "-r", self.file, "-Y", display_filter,
+            ["tshark", "-n", "-X", f"lua_script:{self.dissector}", "-r", snapshot, "-Y", display_filter,
              *options, "-T", "fields", *(f"-e{field}" for field in fields)],
             capture_output=True, encoding="utf-8")
         assert "Lua" not in result.stderr
