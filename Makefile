@@ -60,8 +60,9 @@ test-rates: test-build
 test-networks: test-build releases
 	$(call pytest,$(BUILD),not simulated and not big) $(SIDE_BY_SIDE)
 
+# Real routers take turns, so the second worker only judges the wire's records beside them.
 test-big: test-build
-	$(call pytest,$(BUILD),big and not simulated)
+	$(call pytest,$(BUILD),big and not simulated) --dist loadfile --numprocesses 2
 
 # FOLDER is under src/, such as src/core/link.
 test-folder: units = $(shell tests/tests-of $(FOLDER) units)

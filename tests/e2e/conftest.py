@@ -1,7 +1,9 @@
 """Fixtures for tests that drive the built programs. PLANTAIN_BIN names the folder that holds them."""
+import fcntl
 import json
 import os
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -12,7 +14,8 @@ from routers import Network
 REPOSITORY = Path(__file__).resolve().parents[2]
 # These take over a minute each. Started late, one would be left running alone.
 LONGEST_FILES = {"test_bgp_example", "test_shrunken_links", "test_memory", "test_wrong_exits", "test_lab",
-                 "test_operator_commands", "test_stock_upgrades", "test_prefix_groups", "test_daemon"}
+                 "test_operator_commands", "test_stock_upgrades", "test_prefix_groups", "test_daemon",
+                 "test_wire"}
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -29,14 +32,27 @@ def pytest_runtest_setup(item):
 
 
 @pytest.fixture(scope="session")
-def await_calm():
-    """To be called just before real routers are judged by deadlines."""
-    return Patience(seconds=20 * 60).await_calm
+def alone_on_calm_host(bin_dir):
+    """Entered while real routers are judged by deadlines. Meanwhile other workers only judge records."""
+    patience = Patience(seconds=20 * 60)
+
+    @contextmanager
+    def alone():
+        folder = os.open(bin_dir, os.O_RDONLY)
+        try:
+            fcntl.flock(folder, fcntl.LOCK_EX)
+            patience.await_calm()
+            yield
+        finally:
+            os.close(folder)
+
+    return alone
 
 
 @pytest.fixture
-def calm_host(await_calm):
-    await_calm()
+def calm_host(alone_on_calm_host):
+    with alone_on_calm_host():
+        yield
 
 
 @pytest.fixture(scope="session")

@@ -18,11 +18,11 @@ LINK_CHANGED, ADVERT_STORED, DOWN, SYNCING, LOSSY = 1, 2, 0, 1, 3
 
 
 @pytest.fixture(scope="module")
-def runs(repository, bin_dir, tmp_path_factory, await_calm):
-    await_calm()
+def runs(repository, bin_dir, tmp_path_factory, alone_on_calm_host):
     out = tmp_path_factory.mktemp("faults") / "runs"
-    subprocess.run([repository / "bench" / "faults" / "run.py", *SCENARIOS, "--seeds", "1", "--keep",
-                    "--build", bin_dir.parent, "--out", out], timeout=1200)
+    with alone_on_calm_host():
+        subprocess.run([repository / "bench" / "faults" / "run.py", *SCENARIOS, "--seeds", "1", "--keep",
+                        "--build", bin_dir.parent, "--out", out], timeout=1200)
     return out
 
 
@@ -50,8 +50,7 @@ def test_a_lossy_link_is_used_when_it_is_the_only_way(runs):
                for record in lives_of(runs, "lossy-last-resort", 4)[0])
 
 
-def test_a_router_offered_twice_what_it_can_carry_drops_only_data(repository, bin_dir, tmp_path, await_calm):
-    await_calm()
+def test_a_router_offered_twice_what_it_can_carry_drops_only_data(repository, bin_dir, tmp_path, calm_host):
     subprocess.run([repository / "bench" / "faults" / "overload.py", "--slow-hub",
                     repository / "scenarios" / "overload-small.toml",
                     "--build", bin_dir.parent, "--out", tmp_path / "out"], timeout=120, check=True)
@@ -84,6 +83,7 @@ def test_some_of_the_ten_restarts_really_cut_a_summary_exchange_short(runs):
     assert any(map(ends_syncing, lives_of(runs, "ten-restarts", 4)))
 
 
+@pytest.mark.usefixtures("calm_host")
 def test_a_link_change_is_dated_when_it_is_seen_and_not_when_the_turn_began(plantain, repository, tmp_path):
     """Or a router that is held up within a turn seems to withdraw a link before it fails."""
     scenario = tmp_path / "one-turn.toml"

@@ -34,17 +34,18 @@ PROMISES = ("no_revisit", "exact_path", "recovery", "spreading", "restart")
 
 
 @pytest.fixture(scope="module")
-def runs(repository, bin_dir, tmp_path_factory, await_calm):
+def runs(repository, bin_dir, tmp_path_factory, alone_on_calm_host):
     """All at once, each in network namespaces of its own."""
-    await_calm()
     folder = tmp_path_factory.mktemp("wire")
-    processes = {name: subprocess.Popen([sys.executable, repository / "tests/wire" / script, folder / name,
-                                         "--programs", bin_dir, *options],
-                                        stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-                 for name, (script, *options) in RUNS.items()}
-    yield {name: SimpleNamespace(output=process.communicate()[0], code=process.returncode,
-                                 folder=folder / name)
-           for name, process in processes.items()}
+    with alone_on_calm_host():
+        processes = {name: subprocess.Popen([sys.executable, repository / "tests/wire" / script,
+                                             folder / name, "--programs", bin_dir, *options],
+                                            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+                     for name, (script, *options) in RUNS.items()}
+        finished = {name: SimpleNamespace(output=process.communicate()[0], code=process.returncode,
+                                          folder=folder / name)
+                    for name, process in processes.items()}
+    yield finished
     for capture in folder.rglob("wire.pcap"):
         capture.unlink()
 
