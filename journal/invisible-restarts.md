@@ -46,16 +46,21 @@ The keeper's abstract socket is named for the device, so a new `id` or `listen` 
 **The memory's layout** is now an interface between releases. A file with another layout number is not used, which costs what a lost memory does. Every write to it was already one atomic word, so a crash needs no repair.
 Writing it out at a stop would have served no crash, and a log beside private tables would have cost each packet a store and each start a replay.
 
+Linux gives a shared file no huge pages by default, so large tables ask for them with `MADV_COLLAPSE`. At 3 million deliveries a second, three alternating runs took 92 to 110 ns a packet, against 107 to 111 in private memory.
+The longest pause, as a table grew, was 22 ms against 5 to 10; one run of each had 200 to 320 ms, on a shared machine.
+
 **The device's queue** holds packets of unknown age, and one of them may be a return that its egress has forgotten. So the file also says until when the last life had read, and the usual rule drops what may have waited 0.9 s.
 
 ## Wrong guesses
 
 - **That every device should be kept.** Two tests set a device's address after each start, as 0.10.0's docs allow, and failed on the address that was still there. A device that the router makes is now kept only with `[capture]`.
 - **That holding at the ingress is enough.** It hears the goodbye last. Behind 20 ms, 0.10.0 dropped 18 to 29 packets in transit, so those wait too.
+- **That a router which can be reached is ready.** One that reads its prefixes from the kernel dropped 100 released packets as not its own. They now wait until it has read them.
+- **That what has waited may go wherever a new packet would.** When an owner was given up, its held packets would have gone to a default route in one burst. They are dropped.
 
 ## Left
 
 - If the keeper is killed with the router, or the last life was 0.10.0's, the old refusal applies, with its gap: a copy that enters by an owner of its source is delivered. Closing that needs [a second of total loss](bug-waits-on-the-way-back.md).
-- Each worker holds 8 MiB, which is 100 ms of 670 Mbit/s, and the device 2,000 frames. A busier edge loses the rest, silently.
+- Each worker holds 8 MiB, which is 100 ms of 670 Mbit/s, and the device 2,000 frames, which must last for the old life's 50 ms and the start. A busier edge loses the rest, silently.
 - The access port's socket is not kept. Routers of 0.10.0 hold nothing, and still answer "unreachable".
 - A router that has stopped for good is never called unreachable, since nobody can tell it from a slow restart.

@@ -589,6 +589,24 @@ TEST_F(Restarting, IfItStaysAwayNobodyIsToldThatItIsUnreachable) {
   EXPECT_THAT(network.deliveries, IsEmpty());
 }
 
+TEST_F(Restarting, ItsPacketsWaitOnUntilItHasReadTheKernelsTable) {
+  for (auto& [id, router] : network.routers) {
+    for (OwnedPrefix& each : router.prefixes) each.group = PrefixGroup{1};
+  }
+  hear_goodbye(2);
+  send(100);
+  network.run_for(500ms);
+  send(101);
+  network.routers[2].route(3, 3);
+  network.routers[2].owners.set_standing(RouterId{3}, {{.awaited = true}});
+  network.install();
+  network.run_for(400ms);
+  EXPECT_THAT(network.deliveries, IsEmpty());
+  hear_return(2);
+  EXPECT_THAT(sizes_delivered(), ElementsAre(101));
+  EXPECT_EQ(network.drops(2, PacketDrop::kRestarting), 1U);
+}
+
 TEST_F(Restarting, WhatHasWaitedInVainGoesToNoShorterPrefix) {
   advertise(2, "0.0.0.0/0");
   hear_goodbye(1);

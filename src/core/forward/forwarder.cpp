@@ -445,15 +445,22 @@ class Forwarder::Engine {
            is_way_coming(table_, record.header.egress);
   }
 
+  bool is_too_early(const Record& record) const {
+    return ip_packet_size(record.payload) != 0 &&
+           is_still_reading(table_, record.header.egress, destination_of(record.payload));
+  }
+
   void review_waits_for_routers() {
     for_routers_.review(
         links_.now(),
         [this](Record& record) {
-          return has_entered(record) ? awaits_router(record, next_hop_.decide(record))
+          return has_entered(record) ? is_too_early(record) || awaits_router(record, next_hop_.decide(record))
                                      : edge_.awaits_router(record.payload);
         },
         [this](Record& record, Arrival arrival) {
-          has_entered(record) ? route(record, arrival) : enter_after_wait(record);
+          if (!has_entered(record)) return enter_after_wait(record);
+          is_too_early(record) ? conclude(record, arrival, {.drop = PacketDrop::kRestarting})
+                               : route(record, arrival);
         });
   }
 

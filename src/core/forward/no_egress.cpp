@@ -43,4 +43,9 @@ bool is_way_coming(const ForwardingTable& table, RouterId egress) {
          (owners.stopped.contains(egress) && reaches(*table.routes, egress));
 }
 
+bool is_still_reading(const ForwardingTable& table, RouterId egress, const IpAddress& destination) {
+  return table.prefixes->owners().standing_of(egress).groups.awaited &&
+         table.prefixes->egress_for(destination, *table.routes) != egress;
+}
+
 }  // namespace plantain

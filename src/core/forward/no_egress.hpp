@@ -11,5 +11,7 @@ PacketDrop why_no_egress(const ForwardingTable& table, const IpAddress& destinat
 bool is_egress_coming(const ForwardingTable& table, const IpAddress& destination);
 // Whether a record that has no way on to this egress is about to have one.
 bool is_way_coming(const ForwardingTable& table, RouterId egress);
+// Whether the egress is back, but may not yet have read that the destination is its own (rule R14).
+bool is_still_reading(const ForwardingTable& table, RouterId egress, const IpAddress& destination);
 
 }  // namespace plantain
