@@ -53,3 +53,19 @@ Counting them once for each box is the next thing to try.
 
 That was tried (`experiments/false-alarms/once-for-each-router.patch`), with 24 IS-IS routers, eight of them upgraded, beside six busy loops on two cores. In two runs of 12 cuts the median cut was 72 and 54 ms late with it, and 38 and 296 without; the second pair shared its cores with a compiler.
 That shows no gain, so it was left out. The worst packet was 660 ms late, and none was lost away from dead ends.
+
+## A firewall's reload while everything is frozen
+
+`nft flush ruleset` removes the lease's table, and a frozen service has no process left to withdraw its routes. Its customers' packets then went into the device until it woke.
+
+| Option | Why not |
+| --- | --- |
+| Mark packets while the router lives, and capture only those | Every packet of a sound box would bear a mark, which breaks an operator's rules that compare whole marks. |
+| A table with the flag `owner`, which a flush spares | A saved `nft list ruleset` loads today (we tried), and would be refused whole. Before Linux 6.9 the table also goes at a crash, when it is needed. |
+| An address with a lifetime, as the routes' source | Linux then removes only routes of the main table. |
+| A timer that sends SIGCONT | It wakes no frozen cgroup. |
+| **A `tc` program on the device, which returns packets to the host once a time in shared memory has passed** | It needs `CAP_BPF`, so it backs up the table and cannot replace it. |
+
+Only the last was built; the others were ruled out by reasoning. The packet comes back as if the router had delivered it, so it takes the host's own routes, with its TTL one lower.
+A filter outlives a killed router on a persistent device, and would turn back every packet of the next program there. So the filter only jumps through a program array, which Linux empties when the process ends.
+The host's own captured packets are not saved, since it refuses its own source addresses at the device. Tests: `test_device_lease.py`.

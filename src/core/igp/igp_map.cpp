@@ -186,14 +186,19 @@ void IgpMap::add_lans(std::span<const IgpRouter* const> stated) {
     }
   }
   for (const auto& [id, members] : lans) {
+    std::map<std::pair<Node, Node>, ArcIndex> across;
     for (const auto& [from, link] : members) {
       if (is_upgraded(from)) {
         unusable_.push_back(fmt::format("no tunnel ends at {}'s link to the LAN {}: it is not point-to-point",
                                         routers_[from].name, id));
       }
       for (const auto& [to, back] : members) {
-        if (to != from) arcs_[add_arc(from, to, *link)].link = fmt::format("LAN {}", id);
+        if (to != from) across[{from, to}] = add_arc(from, to, *link);
       }
+    }
+    for (const auto& [ends, index] : across) {
+      arcs_[index].link = fmt::format("LAN {}", id);
+      arcs_[index].reverse = across.at({ends.second, ends.first});
     }
   }
 }

@@ -41,7 +41,7 @@ void require_known_members(const json& request, const std::string& command) {
       {"events", past},
       {"drops", past},
       {"exits", {}},
-      {"igp", {}},
+      {"igp", {"as_map"}},
       {"classes", {}},
       {"reload", {"dry_run", "confirm_within_s"}},
       {"confirm", {}},
@@ -134,8 +134,9 @@ json flow_answer(const json& request, const TopologyViews& views) {
                     request.contains("dscp") ? integer_of(request, "dscp", 0, kDscpCount - 1) : 0);
 }
 
-json igp_answer(const TopologyViews& views, const HealthSnapshot& health) {
+json igp_answer(const json& request, const TopologyViews& views, const HealthSnapshot& health) {
   if (views.igp() == nullptr) throw InputError("this router's configuration has no [igp]");
+  if (request.value("as_map", json()) == true) return igp_map_view(*views.igp());
   return igp_view(*views.igp(), health.ports, views.directory());
 }
 
@@ -154,7 +155,7 @@ json Requests::answer(const json& request, std::uint64_t number) {
   if (command == "links") return topology().links();
   if (command == "events" || command == "drops") return history(request, command == "events");
   if (command == "exits") return topology().exits();
-  if (command == "igp") return igp_answer(topology(), health());
+  if (command == "igp") return igp_answer(request, topology(), health());
   if (command == "classes") return topology().classes();
   if (command == "flow") return flow_answer(request, topology());
   if (command == "probe") return probe(request);

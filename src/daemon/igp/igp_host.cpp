@@ -1,9 +1,9 @@
 #include "daemon/igp/igp_host.hpp"
 
-#include <fmt/core.h>
 #include <ifaddrs.h>
 #include <net/if.h>
 #include <netinet/in.h>
+#include <spdlog/spdlog.h>
 
 #include "core/igp/igp_detours.hpp"
 #include "core/igp/link_addresses.hpp"
@@ -25,7 +25,9 @@ void require_no_filter(const std::string& interface, int index) {
 IgpHost::IgpHost(RouterId self, std::string tun, UdpSocket& socket)
     : tun_(std::move(tun)),
       first_hops_(socket.local_endpoint().port - kIntroductionPortOffset, socket.local_endpoint().port) {
-  if (!tun_.empty()) lease_.emplace(self, socket);
+  if (tun_.empty()) return;
+  lease_.emplace(self, socket);
+  device_lease_.emplace();
 }
 
 IgpHost::Addresses IgpHost::addresses() {
@@ -106,12 +108,16 @@ void IgpHost::keep() {
     // The device and its routes may outlive this process, and a firewall's reload then removes the lease.
     if (!kernel_linkdown_settings().passing_over.contains({IpFamily::kV4, device->index}))
       pass_over_without_carrier(*device);
+    if (std::exchange(has_device_lease_, device_lease_->keep(device->index)) && !has_device_lease_)
+      spdlog::info("igp: {} has no lease of its own, which needs CAP_BPF and a clsact qdisc", tun_);
   }
   lease_->keep();
 }
 
 void IgpHost::renew_lease() {
-  if (lease_) lease_->renew();
+  if (!lease_) return;
+  device_lease_->renew(Instant::clock::now() + CaptureLease::kLength);
+  lease_->renew();
 }
 
 }  // namespace plantain

@@ -4,6 +4,7 @@
 
 #include "core/igp/tunnel_ports.hpp"
 #include "runtime/fib/capture_lease.hpp"
+#include "runtime/fib/device_lease.hpp"
 #include "runtime/fib/first_hops.hpp"
 
 namespace plantain {
@@ -39,6 +40,8 @@ class IgpHost {
   std::set<int> backbone_;
   FirstHops first_hops_;
   std::optional<CaptureLease> lease_;
+  std::optional<DeviceLease> device_lease_;
+  bool has_device_lease_ = true;  // As far as the log has said.
 };
 
 }  // namespace plantain

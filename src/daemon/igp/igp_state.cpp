@@ -5,6 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "common/input/input_error.hpp"
+#include "core/igp/largest_costs.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/config/words.hpp"
 #include "daemon/status/directory.hpp"
@@ -130,6 +132,30 @@ void log_changes(const IgpState& before, const IgpState& after) {
     spdlog::warn("igp: {}", line);
   if (fresh.size() > kMostLinesLogged)
     spdlog::warn("igp: `plantain show igp` lists {} more", fresh.size() - kMostLinesLogged);
+}
+
+json igp_map_view(const IgpState& state) {
+  if (!state.map) throw InputError(state.problem);
+  const std::vector<IgpMap::Router>& routers = state.map->routers();
+  const std::vector<IgpMap::Arc>& arcs = state.map->arcs();
+  // A map has no overload bit, and no tunnel crosses a link of this cost either.
+  const auto cost_of = [&](const IgpMap::Arc& arc) {
+    const bool is_avoided =
+        arc.is_costed_out || routers[arc.from].is_overloaded || routers[arc.to].is_overloaded;
+    return !is_avoided                                   ? arc.cost
+           : state.config.protocol == IgpProtocol::kOspf ? kLargestOspfCost
+                                                         : kLargestIsisCost;
+  };
+  json map{{"name", state.map->area()}, {"routers", json::array()}, {"links", json::array()}};
+  for (const IgpMap::Router& router : routers) map["routers"].push_back({{"name", router.name}});
+  for (const IgpMap::Arc& arc : arcs) {
+    if (arc.from > arc.to) continue;
+    map["links"].push_back({{"a", routers[arc.from].name},
+                            {"b", routers[arc.to].name},
+                            {"cost", cost_of(arc)},
+                            {"cost_ba", cost_of(arcs[arc.reverse])}});
+  }
+  return map;
 }
 
 json igp_view(const IgpState& state, std::span<const PortReport> reports, const Directory& directory) {

@@ -39,6 +39,8 @@ struct IgpState {
 };
 
 void log_changes(const IgpState& before, const IgpState& after);
+// In the form of docs/topologies.md. Throws InputError while there is none.
+nlohmann::json igp_map_view(const IgpState& state);
 nlohmann::json igp_view(const IgpState& state, std::span<const PortReport> reports,
                         const Directory& directory);
 

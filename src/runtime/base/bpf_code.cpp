@@ -32,9 +32,9 @@ FileDescriptor make(bpf_cmd command, const std::function<void(bpf_attr&)>& descr
   return FileDescriptor(static_cast<int>(::syscall(SYS_bpf, command, &request, sizeof request)));
 }
 
-FileDescriptor load_program(const Code& code) {
+FileDescriptor load_program(const Code& code, bpf_prog_type type) {
   return make(BPF_PROG_LOAD, [&](bpf_attr& request) {
-    request.prog_type = BPF_PROG_TYPE_SOCKET_FILTER;
+    request.prog_type = type;
     request.insn_cnt = code.size();
     request.insns = reinterpret_cast<std::uintptr_t>(code.data());
     request.license = reinterpret_cast<std::uintptr_t>("");

@@ -32,6 +32,6 @@ Code if_equal(Register tested, std::int32_t number, const Code& then);
 
 // Both give none, with errno set, if the kernel refuses.
 FileDescriptor make(bpf_cmd command, const std::function<void(bpf_attr&)>& describe);
-FileDescriptor load_program(const Code& code);
+FileDescriptor load_program(const Code& code, bpf_prog_type type = BPF_PROG_TYPE_SOCKET_FILTER);
 
 }  // namespace plantain::bpf

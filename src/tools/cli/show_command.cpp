@@ -55,7 +55,13 @@ void define_classes(CLI::App& show) {
 void define_igp(CLI::App& show) {
   CLI::App& command =
       *show.add_subcommand("igp", "The tunnels across stock routers; exits 1 if the IGP cannot be used");
-  on_run(command, [client = RouterClient::add_to(command)] {
+  const CLI::Option* as_map = command.add_flag("--map", "Write the IGP's routers and links, for plan --igp");
+  on_run(command, [as_map, client = RouterClient::add_to(command)] {
+    if (!as_map->empty()) {
+      client->print(client->ask({{"command", "igp"}, {"as_map", true}}),
+                    [](const Json& map) { return map.dump(1) + '\n'; });
+      return ExitCode::kOk;
+    }
     const Json igp = client->ask({{"command", "igp"}});
     client->print(igp, igp_table);
     return igp.at("problem").is_null() ? ExitCode::kOk : ExitCode::kAnswerIsNo;

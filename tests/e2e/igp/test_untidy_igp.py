@@ -115,6 +115,21 @@ class Untidy:
             if set(tunnel["stock_routers"]) != (both := ways[key] | ways.get(key[::-1], {None})):
                 return tunnel, both
 
+    def check_exported_map(self):
+        def run(*words):
+            return subprocess.check_output([self.programs / "plantain", *words], cwd=self.frrs[1].folder)
+
+        name = "10.0.0.{}".format if self.protocol == "ospf" else "r{}".format
+        ends = [(router, interface) for router in self.costs for interface in self.costs[router]]
+        owed = [(name(a), name(b), self.costs[a][interface], self.costs[b][interface])
+                for a, interface in ends for b, far in ends if far == interface and a != b]
+        (self.folder / "map.json").write_bytes(text := run("show", "igp", "--map", "-s", "router.sock"))
+        found = [(link["a"], link["b"], link["cost"], link["cost_ba"]) for link in json.loads(text)["links"]]
+        assert sorted(found + [(b, a, back, forth) for a, b, forth, back in found]) == sorted(owed)
+        boxes = [word for box in BOXES for word in ("--router", name(box))]
+        plan = run("plan", self.folder / "map.json", "--igp", self.protocol, *boxes)
+        assert plan.startswith(b"3 of 10 routers are upgraded")
+
     def await_agreement(self, living):
         deadline = time.monotonic() + 90
         while difference := self.difference(living):
@@ -128,6 +143,7 @@ def test_the_map_is_the_one_that_the_igp_routes_by(protocol, seed, tmp_path, bin
     try:
         network.start()
         network.await_agreement(living=10)
+        network.check_exported_map()
         network.frrs[DOOMED].stop(signal.SIGKILL)
         network.sh(DOOMED, "ip link set lan0 down; ip link set lan1 down")
         network.await_agreement(living=9)
