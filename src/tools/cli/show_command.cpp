@@ -55,7 +55,8 @@ void define_classes(CLI::App& show) {
 void define_igp(CLI::App& show) {
   CLI::App& command =
       *show.add_subcommand("igp", "The tunnels across stock routers; exits 1 if the IGP cannot be used");
-  const CLI::Option* as_map = command.add_flag("--map", "Write the IGP's routers and links, for plan --igp");
+  const CLI::Option* as_map =
+      command.add_flag("--map")->description("Write the IGP's routers and links, for plan --igp");
   on_run(command, [as_map, client = RouterClient::add_to(command)] {
     if (!as_map->empty()) {
       client->print(client->ask({{"command", "igp"}, {"as_map", true}}),

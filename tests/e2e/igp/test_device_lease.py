@@ -4,12 +4,13 @@ import os
 import signal
 import socket
 import struct
+import time
 
 import pytest
 
 from routers import wait_for
 from test_sentinel import sentinel_of
-from test_stock_routers import FIRST, SECOND, delivers, is_carried
+from test_stock_routers import FIRST, SECOND, delivers, is_carried, stock, traffic
 from test_stock_upgrades import make_network, start
 
 pytestmark = pytest.mark.root
@@ -29,7 +30,10 @@ def test_a_firewalls_reload_leaves_a_frozen_services_traffic_with_the_igp(start)
         router.send_signal(signal.SIGSTOP)
         os.waitpid(router.pid, os.WUNTRACED)
         network.run_in(FIRST, "nft flush ruleset")
-        wait_for(lambda: delivers(network), "the IGP to carry it")
+        time.sleep(1)
+        stream = traffic.Stream(network, stock.CARRIED, FIRST, SECOND)
+        traffic.play([stream], 200, 0.5)
+        assert stream.lost() == 0
         assert network.run_in(FIRST, "nft list tables") == ""
     finally:
         os.kill(sentinel, signal.SIGCONT)
