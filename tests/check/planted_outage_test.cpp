@@ -98,7 +98,7 @@ TEST_P(PlantedOutage, ReadsTrueIfItFillsHalfOfTheNewPathsUse) {
 
 // As when the new path's queue takes a while to fill. Every flow has been in time on it by then.
 TEST_P(PlantedOutage, ReadsTrueIfItBeginsLateOnTheNewPath) {
-  const Duration from = kCut + (harm == Harm::kALittleLate ? 80ms : 700ms);
+  const Duration from = kCut + (harm == Harm::kLost ? 700ms : 80ms);
   script = [=, this](const PacketPlan&, Duration sent) {
     if (sent < from || sent >= from + length) return along(sent < kCut ? "abd" : "acd");
     return harm == Harm::kLost ? Script{.route = "acd", .vanishes = true} : harmed();
@@ -189,6 +189,18 @@ TEST_F(Meter, StillReadsTooLittleIfOnlySomeFlowsOfAPathAreLate) {
   };
   const double read = check().events[0].disruption.value() / 1.0ms;
   EXPECT_GE(read, 125);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(read, 450), "read");
+}
+
+// A known issue: to blame it on the cut would blame each router's failure for its neighbours' too.
+TEST_F(Meter, StillBlamesNoCutForLatenessThatBeginsLongAfterItsFlowsHaveMoved) {
+  add_event(1s, EventKind::kLinkCut, "bd");
+  script = [](const PacketPlan&, Duration sent) {
+    return Script{.route = sent < 1s ? "abd" : "acd", .held = sent >= 1200ms && sent < 1700ms ? 300ms : 0s};
+  };
+  const Report report = check();
+  const double read = report.events[0].disruption.value() / 1.0ms;
+  EXPECT_EQ(read + report.late_without_event, 500);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(read, 450), "read");
 }
 

@@ -262,7 +262,7 @@ void OutageMeter::blame_shams(const Victim& victim, Duration last_event, Harms& 
 // A packet's path is as far as it got, and its flow's last whole path. One that waited for a new route shows
 // only that, so the last path that carried its flow in time counts too. The route that replaced a path is the
 // flow's next, and the default route from a router that dropped the packet. What drove a flow from a path may
-// harm it on the next one later, as a queue fills.
+// make it lose packets on the next one later, as a queue fills.
 void OutageMeter::blame_packets(const WatchedPair& watched, Harms& harms) {
   const Timeline& timeline = evidence_.timeline;
   const std::vector<WatchedPacket>& packets = watched.packets;
@@ -290,7 +290,9 @@ void OutageMeter::blame_packets(const WatchedPair& watched, Harms& harms) {
     for (const auto& path : {packet.path, earlier[i], way, later[packets.size() - 1 - i]}) {
       if (path) victim.consider(watched.paths[*path]);
     }
-    for (const auto& [path, left_at] : flow.left()) victim.consider(watched.paths[path], left_at);
+    for (const auto& [path, left_at] : flow.left()) {
+      if (packet.loss || harmed <= left_at + kWindow) victim.consider(watched.paths[path], left_at);
+    }
     if (packet.dropped_by)
       victim.consider(default_route({*packet.dropped_by, watched.pair.destination}, harmed));
     for (auto use = times.begin(); !packet.path && use != times.end(); ++use) {
