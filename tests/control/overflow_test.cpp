@@ -1,5 +1,6 @@
 // A router with no room for the network's prefixes goes on, and nobody sends their packets to another owner.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control/numbered_prefixes.hpp"
 
@@ -95,6 +96,73 @@ TEST_F(ShortOfMemory, ANeighbourThatLosesItsWayRoundIsLeftOnceItMissesAChange) {
   net.run(5s);
   EXPECT_EQ(net[1].route_to(2), 0);
   EXPECT_EQ(net[1].route_to(0), 1);
+}
+
+TEST_F(ShortOfMemory, ItKeepsItsSoundLinksOnceItHasRoomThoughANeighbourHasNone) {
+  net[2].has_room = false;
+  give(0, numbered_prefixes(0, 3 * kMany));
+  net.run(5s);
+  net[1].has_room = true;
+  net.run(5s);
+  EXPECT_EQ(net.run_until([&] { return net[1].route_to(0) != 1 || net[1].route_to(4) != 3; }, 5s), 5s);
+  EXPECT_EQ(owner_seen_by(net[4], 3 * kMany - 1), kOwner);
+}
+
+TEST_F(ShortOfMemory, ItKeepsItsSoundLinksWhileTheTableKeepsChanging) {
+  const auto has_cut_one = [&] { return net[1].route_to(0) != 1 || net[1].route_to(2) != 2; };
+  for (std::uint32_t more = 1; more < 60; ++more) {
+    net[1].has_room = more > 30;
+    give(0, numbered_prefixes(0, kMany + more));
+    ASSERT_EQ(net.run_until(has_cut_one, 200ms), 200ms) << more;
+  }
+  EXPECT_EQ(net[1].route_to(4), 3);
+}
+
+TEST_F(ShortOfMemory, ItCutsNoSoundLinkAsItCatchesUp) {
+  const auto has_cut_one = [&] { return net[1].route_to(0) != 1 || net[1].route_to(2) != 2; };
+  for (std::uint32_t round = 0; round < 8; ++round) {
+    net[1].has_room = false;
+    give(0, numbered_prefixes(0, (2 + round) * kMany));
+    net.run(3s + round * 250ms);
+    net[1].has_room = true;
+    EXPECT_EQ(net.run_until(has_cut_one, 4s), 4s) << round;
+  }
+}
+
+TEST_F(ShortOfMemory, ANeighbourThatRestartsTakesNoWrongExit) {
+  for (const std::size_t router : {2, 4}) {
+    net.start(router, {.reserved = net[router].reserved});
+    expect_no_wrong_exit(6s);
+    EXPECT_EQ(net[1].route_to(2), 2);
+  }
+}
+
+TEST_F(ShortOfMemory, RoomThatItOnceHadIsNotTakenForGranted) {
+  net[1].has_room = true;
+  give(0, numbered_prefixes(0, 4 * kMany));
+  net.run(5s);
+  give(0, numbered_prefixes(0, 1));
+  net.run(5s);
+  net[1].has_room = false;
+  give(0, numbered_prefixes(0, 3 * kMany));
+  net.run(5s);
+  EXPECT_FALSE(net.databases_agree());
+}
+
+// A known issue: only a round without its offer shows that a neighbour depends on this router.
+TEST_F(ShortOfMemory, StillLetsThoseBehindItUseAShorterPrefixForTwoSeconds) {
+  net[1].has_room = true;
+  give(0, numbered_prefixes(0, 1));
+  net.run(5s);
+  net[1].has_room = false;
+  give(0, numbered_prefixes(0, 4 * kMany));
+  const auto until_it_leaves_the_cover = [&](std::size_t router) {
+    return net.run_until([&] { return owner_seen_by(net[router], 4 * kMany - 1) != kCover; }, 10s) / 1ms;
+  };
+  until_it_leaves_the_cover(1);
+  const auto later = until_it_leaves_the_cover(4);
+  EXPECT_LT(later, 4100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(later, 1000), "later");
 }
 
 }  // namespace

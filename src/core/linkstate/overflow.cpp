@@ -43,11 +43,18 @@ bool Overflow::admits(const Advert& part, PortNumber from, Instant now) {
     if (compare_sequences(sequence, *newest) > 0) *newest = sequence;
   }
   offer.last = now;
+  lack.refused.resize(std::max<std::size_t>(lack.refused.size(), part.key().part + 1));
+  lack.refused[part.key().part] = true;
   return false;
 }
 
 void Overflow::will_store(const Advert& part) {
-  if (part.key().holds_prefixes()) held_ += size_of(&part) - size_of(database_.find(part.key()));
+  if (!part.key().holds_prefixes()) return;
+  held_ += size_of(&part) - size_of(database_.find(part.key()));
+  granted_ = std::min(granted_, held_ + lingering_);  // What it gives up may be put to other uses.
+  const auto lack = lacks_.find(part.key().origin);
+  if (lack != lacks_.end() && part.key().part < lack->second.refused.size())
+    lack->second.refused[part.key().part] = false;
 }
 
 bool Overflow::review(const std::vector<PortNumber>& ports, absl::FunctionRef<bool(PortNumber)> is_settled,
@@ -58,7 +65,11 @@ bool Overflow::review(const std::vector<PortNumber>& ports, absl::FunctionRef<bo
       return now >= entry.second.last + kRound / 2 && is_settled(entry.first);
     });
   }
-  absl::erase_if(lacks_, [](const auto& entry) { return entry.second.offers.empty(); });
+  // Digests tell if what was refused has left the network. They never agree with a neighbour that is short
+  // too.
+  absl::erase_if(lacks_, [](const auto& entry) {
+    return entry.second.offers.empty() || std::ranges::count(entry.second.refused, true) == 0;
+  });
   if (lacks_.empty()) lingering_ = 0;
   if (!lacks_.empty() && now < next_round_) return false;
   next_round_ = lacks_.empty() ? now : now + kRound;

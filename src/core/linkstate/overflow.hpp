@@ -37,9 +37,10 @@ class Overflow {
   };
   struct Lack {
     absl::btree_map<PortNumber, Offer> offers;
+    std::vector<bool> refused;  // By part, until a version of it is stored.
     Sequence newest{};
-    std::optional<Sequence>
-        due;  // The newest at the last round. Every neighbour should have offered it since.
+    // The newest at the last round. Every neighbour should have offered it since.
+    std::optional<Sequence> due;
   };
 
   bool has_room(const Advert& part);
