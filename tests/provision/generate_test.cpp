@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <regex>
@@ -558,6 +559,15 @@ TEST_F(StandIn, TheInventoryCanKeepALinkBesideItPlain) {
 }
 
 TEST_F(StandIn, ALinkReturnsBesideItWithItsOtherSettingsToo) { EXPECT_EQ(port_on_return().mtu, 1400); }
+
+// A known issue: it looks the same as interfaces that are changed, and later changed back.
+TEST_F(StandIn, StillGivesItsSettingsToALinkThatReturnsInItsPlace) {
+  const std::string link = R"(link = [{ name = ["a", "b"], interfaces = )";
+  generate({{"a", "b"}}, link + R"(["a0", "b0"], mtu_bytes = 1400 }])");
+  generate({{"a", "b"}}, link + R"(["a1", "b1"], mtu_bytes = 9000 }])");
+  generate({{"a", "b"}}, link + R"(["a0", "b0"] }])");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(config("a").router.ports.at(0).mtu, 1400), "9000");
+}
 
 // Each wire has settings of its own, which the inventory gives only the first time. A link that comes while
 // another is in service on its ports takes over that one's.

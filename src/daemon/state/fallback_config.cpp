@@ -47,12 +47,13 @@ FileTimes times_of(const fs::path& file) {
           count(knows_birth ? status.stx_btime : status.stx_ctime)};
 }
 
-// Its inode and time of birth. A file keeps them when it is renamed, and no copy has both. Empty if it is
-// absent.
+// Its inode and time of birth, or else of writing. A file keeps them when it is renamed or gets new rights,
+// and no copy has both. Empty if it is absent.
 std::string identity_of(const fs::path& file) {
-  struct stat status {};
-  if (::stat(file.c_str(), &status) != 0) return "";
-  return fmt::format("({}@{})", status.st_ino, times_of(file).made);
+  struct statx status {};
+  if (::statx(AT_FDCWD, file.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status) != 0) return "";
+  const statx_timestamp time = (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_mtime;
+  return fmt::format("({}@{}.{})", status.stx_ino, time.tv_sec, time.tv_nsec);
 }
 
 // Those that a trial writes as it begins.
@@ -192,8 +193,8 @@ bool is_unconfirmed(const fs::path& file, const RouterConfig& places, const std:
   const bool is_undone = fs::exists(state_dir / kUndoneFile);
   const fs::path mark = state_dir / (is_undone ? kUndoneFile : kTriedFile);
   const bool is_marked = print && text_if_any(mark).starts_with(*print);
-  // 0.9.0 wrote no checksum, and left an earlier trial's deadline lying.
-  if (!fallback_text.starts_with(kChecksumLead))
+  // 0.9.0 wrote no checksum, and left an earlier trial's deadline lying. The deadline is stored last.
+  if (!fallback_text.starts_with(kChecksumLead) || !fs::exists(state_dir / kDeadlineFile))
     return is_undone ? is_marked : edited.written <= fallback.written || edited.written >= fallback.made;
   const std::optional<TrialRecord> record = TrialRecord::read(state_dir);
   if (!record) return false;

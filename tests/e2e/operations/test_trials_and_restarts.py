@@ -2,10 +2,12 @@
 import contextlib
 import os
 import shutil
+import subprocess
 import time
 
 import pytest
 
+from known_issues import expect_owed, known_issue
 from routers import SECRET, wait_for
 from slow_disk import slow_disk
 from test_safe_changes import try_for, use_key
@@ -299,6 +301,46 @@ def test_a_trial_of_0_10_0_is_undone_here_and_ours_there(network, released, end_
         assert a.port(1)["cost"] == 10
         wait_for((a.state / "undone").exists, "the trial to be marked as undone")
         a.kill()
+
+
+@known_issue("copies alone look the same as a backup from a trial that was confirmed since")
+def test_an_undo_outlasts_a_move_of_the_whole_host_by_copying(a):
+    undo(a)
+    reboot(a)
+    move_by_copying(a.state)
+    note = a.file.with_name(f"{a.file.name}.trial")
+    shutil.copy2(note, a.network.folder / "copy").rename(note)
+    a.start()
+    expect_owed(a.port(1)["cost"], 10, known=20)
+
+
+def test_a_kill_before_the_deadline_is_stored_leaves_the_files_untried(a):
+    try_for(600, a)
+    a.write = lambda: None
+    a.kill()
+    (a.state / "deadline").unlink()
+    a.start()
+    assert a.port(1)["cost"] == 10
+
+
+@pytest.mark.root
+def test_new_rights_end_no_undo_on_a_file_system_without_times_of_birth(network):
+    folder = network.folder / "ramfs"
+    folder.mkdir()
+    holding = ["unshare", "--mount", "sh", "-c", 'mount -t ramfs none "$0" && echo && exec cat', folder]
+    with subprocess.Popen(holding, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        assert holder.stdout.readline()
+        inside = ["nsenter", "--mount", "--target", str(holder.pid)]
+        service = {"wrapper": inside, "env": {**os.environ, "CACHE_DIRECTORY": str(folder)}}
+        a = network.add("a", state_dir=str(folder / "state"))
+        a.start(**service)
+        a.config["name"] = "tried"
+        try_for(600, a)
+        reboot(a)
+        time.sleep(0.05)  # Files' times are coarse.
+        subprocess.run([*inside, "chmod", "-R", "go-rwx", folder], check=True)
+        a.start(**service)
+        assert a.json("show", "config")["name"] == "a"
 
 
 def test_an_edit_before_the_deadline_stays_undone_with_the_trial(a):
