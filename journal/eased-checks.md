@@ -70,7 +70,7 @@ In 9 s an idle link carries 180 pulses, 9 reports and 18 beats: 207. The limit o
 
 - The pulses, one each way every 100 ms, find a failure as soon as polls do: `Pulses.ShowAFailureOfEitherDirectionAsSoonAsPolls`.
 - The reports are the workers' polls every 3 s (F14), which alone find a worker that hangs.
-- That leaves 6 datagrams, or one each way every 3 s. `Pulses.DoNotKeepALinkUpThatBlocksFlooding` blocks the other ports in either direction at any moment, and the link must be down within 3 s.
+- That leaves 6 datagrams, or one each way every 3 s. `Pulses.DoNotKeepALinkUpThatBlocksFlooding` blocks the other ports in one direction or both, and the link must be down within 3 s.
   So the session would have to end at the very moment when the next beat is due, and every beat that was at all late would take a sound link down.
 
 So 195 in all cannot be had at F14's intervals. With beats every 1.8 s the count is 199. Letting polls stand in for pulses as well would give about 193, but needs a new capability, and workers that keep the control thread's phase. We did not build that for 1.5 datagrams a second.

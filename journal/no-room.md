@@ -22,6 +22,9 @@ A first guess of 64 bytes refused a million IPv4 prefixes with 60 MiB to spare. 
 **Wrong guesses.** Empty parts were taken to cost nothing. The 18,000 that a withdrawn table leaves take 3 MiB, and ended a router with nothing to spare.
 And a limit that is lowered to what a router already uses leaves it no room even to refuse, so it now keeps 4 MiB of address space, which the first failed allocation gets.
 
+**Found by an independent model-run check.** Only equal digests ended a lack, and they never come beside a neighbour that is short too. A router that had room again then cut all its sound links, for as long as that lasted.
+It now also remembers which parts it refused. And it went on counting on room that it had once been granted, after the table had shrunk.
+
 **Cost.** A limit within 35 MiB of what a million prefixes need now refuses some of them, where they just fitted. Neighbours send the missing parts again and again. Those behind the router can choose a shorter prefix for the 2 to 4 s until they are cut.
 
 ## Files

@@ -14,6 +14,9 @@ The two cases are the same byte for byte, so no guess can be right in both. What
 
 Times of birth alone are too coarse: a copy can be born in the same tick. A hard link is no copy, so a trial's end also empties `deadline` in place.
 
+An independent model-run comparison with 0.10.0, on tmpfs, overlayfs and ramfs, found two undos that were lost needlessly. Where a file system has no times of birth, `chmod` or a hard link made every file a copy, so the time of writing now stands in.
+And a missing `deadline`, as a kill leaves it just before a trial begins, was taken for an emptied one.
+
 **Cost.** A host that is moved wholly by copying, while an undo stands, starts from its files.
 
 **Left.** A disk image from a trial is a power cut in that trial, for all that a router can tell. A folder that 0.10.0 wrote lists no originals, and is read by its old rule, so that an upgrade ends no undo.

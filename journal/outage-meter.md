@@ -51,8 +51,33 @@ Twelve runs of 0.10.0's routers, in the two sets of [the benchmarks](../docs/ben
 
 No router got faster: the figures fall because the noise is gone. It was not moved out of sight, since packets that are late with no event rose by only 4 to 6%. With cuts of over 2.2 s, 18 and 19% of them lost a packet.
 
+## An independent check
+
+A model-run check planted outages of its own, and found three kinds that hid. Cells are the cut's reading of 500 ms.
+
+| Planted | Read | Now | Cause |
+| --- | --- | --- | --- |
+| Loss on the new path, from 700 ms after the cut | None of it | True | The cut link was on none of the flow's paths by then. A path that a flow has left now counts for a while. |
+| The link returns halfway | 248 | True | Only each link's last change shared a spell. |
+| Packets are 300 ms late for half of a detour's second | 0 | True | Their delay was the path's median. An outage may last 2 s, so a median needs 4 s. |
+
+Each was then judged alone on the same six runs of 420 routers, with 30 crashes and 30 stops. That host was very noisy, which shows each one's cost at its worst. Cells are medians in ms.
+
+| | Crash | Stop | Late with no event, thousands |
+| --- | --- | --- | --- |
+| Before | 329 | 70 | 2,351 |
+| Spells shared | 329 | 70 | 2,350 |
+| A median needs 4 s | 502 | 199 | 2,496 |
+| A path that was left counts for 2 s | 654 | 297 | 2,277 |
+| All three | 742 | 384 | 2,398 |
+| All, but for lateness that path counts until the next change anywhere | 541 | 296 | 2,486 |
+| All, but for lateness it counts for 100 ms: chosen | 502 | 293 | 2,491 |
+
+On a quiet host only "all three" was judged. It took 104 cuts from 13 / 38 to 13 / 46, and left the medians of the other changes of links at 0. But crashes went from 140 to 261, and planned stops from 2 to 94.
+Up to seven routers were out at once, so we take it that each was blamed for the CPU that the others took. Hence the 100 ms. The tables further up are from before these changes.
+
 ## What it cannot see
 
-A hold of up to 10 ms is no lateness, so a link that holds everything for 50 ms reads 40. An outage of one flow among others on its path reads only its packets' count, unless they are lost. `bench/peers` keeps its own older meter, and its faults of 1 s.
+A hold of up to 10 ms is no lateness, so a link that holds everything for 50 ms reads 40, which is the time for which packets were late. Lateness that begins over 100 ms after the flows have moved counts only in `late_without_event`. An outage of one flow among others on its path reads only its packets' count, unless they are lost. `bench/peers` keeps its own older meter, and its faults of 1 s.
 
 **Tests.** `PlantedOutage` plants 5 to 500 ms of lost, slightly late and very late packets, alone and beside stalls and other changes. `Meter` has the window's edges and the shams.
