@@ -90,7 +90,7 @@ TEST_P(PlantedOutage, ReadsTrueThoughTheLinkReturnsWithinIt) {
 
 TEST_P(PlantedOutage, ReadsTrueIfItFillsHalfOfTheNewPathsUse) {
   add_event(kCut + 1s, EventKind::kLinkUp, "bd");
-  script = [this, planted = script](const PacketPlan& plan, Duration sent) {
+  script = [planted = script](const PacketPlan& plan, Duration sent) {
     return sent < kCut + 1s ? planted(plan, sent) : along("abd");
   };
   expect_true_reading();
