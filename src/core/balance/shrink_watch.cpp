@@ -20,19 +20,19 @@ constexpr std::size_t kReadingsToBeSteady = 30;
 constexpr double kSlightlyShrunkShare = 0.9;
 // Learnt rates and probes count headers, which add about this to full datagrams.
 constexpr double kWithHeaders = 1.04;
-constexpr std::size_t kLongSpan = 9;
+constexpr std::size_t kShrinkLongSpan = 9;
 // The search for the rate of a sound link may halve it for a moment.
 constexpr double kCollapsedShare = 0.5;
 
 // A probe asks for this much of the link's rate, or of its traffic if that is less.
 constexpr double kProbedShare = 0.95;
-constexpr double kProbedMargin = 1.5;
+constexpr double kShrinkProbedMargin = 1.5;
 constexpr double kNearShare = 0.7;
 constexpr Duration kProbeLength = 320ms;
 
 // For new routes to take effect, or for a stall to end.
-constexpr Duration kSettling = 900ms;
-constexpr Duration kRelapseWithin = 10s;
+constexpr Duration kShrinkSettling = 900ms;
+constexpr Duration kShrinkRelapseWithin = 10s;
 constexpr Duration kLongestHold = 60s;
 
 bool sheds(const LinkReading& reading) { return reading.sheds; }
@@ -55,7 +55,7 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
   stated_rate_ = log.latest().stated_rate;
   const std::uint64_t failed = log.latest().probes_failed;
   if (std::exchange(probes_failed_, failed) < failed) {
-    const Duration rest = borne_out_ == left_ ? kSettling : RateProbe::kRest;
+    const Duration rest = borne_out_ == left_ ? kShrinkSettling : RateProbe::kRest;
     fails_short_trains_ |= now < borne_out_ + rest + kProbeLength;
     borne_out_ = now;
   }
@@ -65,7 +65,7 @@ void ShrinkWatch::note(const DeliveryLog& log, Ways ways, Instant now) {
   if (remedy_ != Remedy::kNone) {
     // The flood may have been more than the link itself carries, and then no probe for it would ever pass.
     // But a neighbour that is still starved would pass one for no more than it took, so that comes last.
-    if (now >= left_ + kRelapseWithin)
+    if (now >= left_ + kShrinkRelapseWithin)
       shed_traffic_ = std::min(shed_traffic_, before_leaving_.delivered / kCollapsedShare);
     if (now >= left_ + kLongestHold) shed_traffic_ = std::min(shed_traffic_, before_leaving_.delivered);
     review(log, ways, now);
@@ -112,8 +112,8 @@ bool ShrinkWatch::has_shrunk(const DeliveryLog& log) const {
   if (log.falls_behind(kSpan) && log.best_glance(kSpan) < kCollapsedShare * expected_rate()) return true;
   const double learnt = log.latest().rate == stated_rate_ ? 0 : log.latest().rate;
   // Behind a slow policer, it can take long to learn any rate.
-  if (learnt == 0 && log.keeps_failing(kLongSpan) &&
-      log.carriage(kLongSpan).delivered < kShrunkShare * proven_rate_)
+  if (learnt == 0 && log.keeps_failing(kShrinkLongSpan) &&
+      log.carriage(kShrinkLongSpan).delivered < kShrunkShare * proven_rate_)
     return true;
   if (!log.is_overrun(kSpan, waits_for_pace)) return false;
   // A stated rate also covers headers, repairs and reports.
@@ -125,10 +125,11 @@ bool ShrinkWatch::has_shrunk(const DeliveryLog& log) const {
 // This takes longer evidence of both rates.
 bool ShrinkWatch::has_shrunk_slightly(const DeliveryLog& log) const {
   const double learnt = log.latest().rate;
-  if (learnt == stated_rate_ || log.latest().has_busy_host || !log.is_overrun(kLongSpan, waits_for_pace))
+  if (learnt == stated_rate_ || log.latest().has_busy_host ||
+      !log.is_overrun(kShrinkLongSpan, waits_for_pace))
     return false;
-  const double sent = log.sent_rate(kLongSpan);
-  const double with_headers = std::clamp(sent / log.carriage(kLongSpan).delivered, 1.0, kWithHeaders);
+  const double sent = log.sent_rate(kShrinkLongSpan);
+  const double with_headers = std::clamp(sent / log.carriage(kShrinkLongSpan).delivered, 1.0, kWithHeaders);
   const double former = stated_rate_ > 0 ? stated_rate_ : with_headers * steady_rate_;
   return std::max(learnt, sent) + kRateDoubt < kSlightlyShrunkShare * former;
 }
@@ -153,8 +154,9 @@ void ShrinkWatch::consider_leaving(const DeliveryLog& log, Ways ways, Instant no
     has_passed_ = has_room_beyond_class_ = was_relieved_ = has_passed_too_soon_ = fails_short_trains_ = false;
     failed_before_leaving_ = probes_failed_;
     readings_in_use_ = 0;
-    if (way == WayRound::kCleared || now > returned_ + kRelapseWithin) departures_ = DecayingPenalty(kMemory);
-    if (now > returned_ + kRelapseWithin) next_sharing_ = {};
+    if (way == WayRound::kCleared || now > returned_ + kShrinkRelapseWithin)
+      departures_ = DecayingPenalty(kMemory);
+    if (now > returned_ + kShrinkRelapseWithin) next_sharing_ = {};
     // A link may dip twice more by chance. After that it is likelier that its probes mislead.
     const double penalty = departures_.value(now);
     departures_.add(penalty > 0 ? std::max(penalty - 1, 2.0) : 1, now);
@@ -173,12 +175,12 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   if (way == WayRound::kShort && !fails_a_class_ && share(ways, now)) return;
   // The class's limit may be the link's own, which no probe will exceed, unless another class gets more.
   has_room_beyond_class_ |=
-      before_leaving_.delivered + kProbedMargin * traffic_ < kProbedShare * stated_rate_ ||
+      before_leaving_.delivered + kShrinkProbedMargin * traffic_ < kProbedShare * stated_rate_ ||
       (probe_.is_comparison && std::exchange(has_passed_, false));
   const bool may_be_sound = fails_a_class_ && !has_room_beyond_class_;
-  if (may_be_sound && now >= left_ + kRelapseWithin + departures_.hold(kTrialTime, kLongestHold, now))
+  if (may_be_sound && now >= left_ + kShrinkRelapseWithin + departures_.hold(kTrialTime, kLongestHold, now))
     return come_back(now);
-  if (now < left_ + kSettling / 2) return;
+  if (now < left_ + kShrinkSettling / 2) return;
 
   // Explicit paths still overrun it, or all that is left of the way round is drained.
   const bool is_overrun = log.is_overrun(DeliveryLog::kGlance, waits_for_pace) ||
@@ -187,18 +189,19 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   // At first only a loss that no price could end in time counts.
   const Carriage latest = log.carriage(DeliveryLog::kGlance);
   const bool loses_much =
-      now < left_ + kSettling ? latest.lost > latest.delivered / 2 : !present.is_responsive();
+      now < left_ + kShrinkSettling ? latest.lost > latest.delivered / 2 : !present.is_responsive();
   // What was queued before it was left is gone by now. What a long queue gives up counts as no loss.
-  const bool stays_backlogged = now >= left_ + kSettling && log.latest().waits_for_pace &&
-                                log.latest().queued_bytes > present.delivered * (kSettling / 2 / 1.0s);
+  const bool stays_backlogged = now >= left_ + kShrinkSettling && log.latest().waits_for_pace &&
+                                log.latest().queued_bytes > present.delivered * (kShrinkSettling / 2 / 1.0s);
   // Later traffic may have come because the way round is full. Prices get time for it, unless the link has
   // shrunk anew.
-  was_relieved_ |= now >= left_ + kSettling && !is_overrun && !stays_backlogged && present.is_responsive();
+  was_relieved_ |=
+      now >= left_ + kShrinkSettling && !is_overrun && !stays_backlogged && present.is_responsive();
   const bool awaits_prices =
       (was_relieved_ || now >= left_ + kTrialTime) &&
       std::max(present.delivered, log.carriage(1).delivered) >= kCollapsedShare * before_leaving_.delivered &&
       !outlasts_prices(log);
-  const bool has_no_way = now > last_way_round_ + kSettling;
+  const bool has_no_way = now > last_way_round_ + kShrinkSettling;
   if (remedy_ == Remedy::kDearer &&
       (has_no_way || (!awaits_prices && (stays_backlogged || (is_overrun && loses_much)))) &&
       ways(has_no_way ? before_leaving_ : present, Remedy::kLastResort) <= WayRound::kShort) {
@@ -208,7 +211,7 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
     return;
   }
   if (has_no_way) return come_back(now);
-  if (now < left_ + kSettling) return;
+  if (now < left_ + kShrinkSettling) return;
 
   const double load = latest.delivered;
   const double shrunk_rate = std::min(before_leaving_.delivered, kSlightlyShrunkShare * expected_rate());
@@ -216,11 +219,11 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   const double most = std::max(expected_rate(), shrunk_rate / kShrunkShare);
   const double most_probed =
       stated_rate_ > 0 ? most : std::max(most, kWithHeaders * steady_rate_ / kProbedShare);
-  ProbeOrder wanted = fails_a_class_ ? probe_for(kProbedMargin * traffic_, 0, kUnpaced, 0)
-                                     : probe_for(kProbedMargin * traffic_ - load, load, most_probed,
+  ProbeOrder wanted = fails_a_class_ ? probe_for(kShrinkProbedMargin * traffic_, 0, kUnpaced, 0)
+                                     : probe_for(kShrinkProbedMargin * traffic_ - load, load, most_probed,
                                                  before_leaving_.delivered);
   // A bucket has filled again by the second probe, so a link that fails two is one whose probes can tell.
-  const bool is_held = now < left_ + departures_.hold(kSettling / 2, kMemory, now) &&
+  const bool is_held = now < left_ + departures_.hold(kShrinkSettling / 2, kMemory, now) &&
                        probes_failed_ < failed_before_leaving_ + 2;
   if (is_held) has_passed_too_soon_ |= std::exchange(has_passed_, false);
   has_come_back_ |= has_passed_;
@@ -228,11 +231,11 @@ void ShrinkWatch::review(const DeliveryLog& log, Ways ways, Instant now) {
   // clearly more than would get it left again.
   const bool carries_enough =
       is_overrun ? std::min(load, present.delivered) >= (kShrunkShare + kProbedShare) / 2 * most
-                 : load >= std::min(kShrunkShare * expected_rate(), kProbedMargin * traffic_);
+                 : load >= std::min(kShrunkShare * expected_rate(), kShrinkProbedMargin * traffic_);
   if (has_passed_ || (carries_enough && !fails_a_class_)) return come_back(now);
   if (is_overrun || (is_held && has_passed_too_soon_)) wanted.rate = 0;
   wanted.is_for_limited_class = fails_a_class_;
-  wanted.is_comparison = may_be_sound && now >= left_ + kRelapseWithin / 2;
+  wanted.is_comparison = may_be_sound && now >= left_ + kShrinkRelapseWithin / 2;
   // A policer's bucket can pass a short train, and it is mostly policers that limit a class.
   // One that asks for little more than the link gave takes as long to empty it. But a long train may
   // queue for long, and traffic beside it would suffer.

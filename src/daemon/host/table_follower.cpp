@@ -5,7 +5,7 @@ namespace {
 
 // Changes that come meanwhile share one wake-up, and one copy of the tries' upper levels.
 constexpr Duration kPublishInterval = 10ms;
-constexpr Duration kPollInterval = 40ms;
+constexpr Duration kFollowInterval = 40ms;
 constexpr Duration kMainPollInterval = 250ms;
 // After a reload the old exits serve meanwhile, but not for long, since nothing updates them.
 constexpr Duration kLongestHandOver = 10s;
@@ -37,7 +37,7 @@ StepThread::Rest TableFollower::step() {
   tables_->tend();
   if (tables_->is_reading()) return {now};
   if (now < publish_at_) return {publish_at_};
-  return {now + (order_.table ? kPollInterval : kMainPollInterval), tables_->descriptor()};
+  return {now + (order_.table ? kFollowInterval : kMainPollInterval), tables_->descriptor()};
 }
 
 }  // namespace plantain

@@ -7,7 +7,7 @@
 namespace plantain {
 namespace {
 
-constexpr Duration kTimeStep = 250ms;
+constexpr Duration kRouteTimeStep = 250ms;
 constexpr std::size_t kMostKept = 10'000;
 
 }  // namespace
@@ -63,7 +63,7 @@ CostRange PossibleViews::true_range(LinkEnd end, Duration from, Duration to) con
 std::optional<bool> PossibleRoutes::allows(const Hop& hop, RouterIndex destination) {
   if (known_.size() == kMostKept) known_.clear();
   const std::optional<HeardViews::Period> heard = views_.heard().period_behind(hop.router, hop.time);
-  const Question question{heard, heard ? 0 : hop.time / kTimeStep, destination};
+  const Question question{heard, heard ? 0 : hop.time / kRouteTimeStep, destination};
   const auto [entry, is_new] = known_.try_emplace(question);
   Answers& answers = entry->second;
   if (is_new) {
@@ -85,8 +85,8 @@ std::optional<bool> PossibleRoutes::allows(const Hop& hop, RouterIndex destinati
 PossibleViews::Costs PossibleRoutes::costs_for(const Question& question) const {
   if (question.heard)
     return {std::vector(topology_.routers().size(), true), views_.heard().costs_in(*question.heard)};
-  return views_.costs_around(question.destination, question.step * kTimeStep,
-                             (question.step + 1) * kTimeStep + kClockDoubt);
+  return views_.costs_around(question.destination, question.step * kRouteTimeStep,
+                             (question.step + 1) * kRouteTimeStep + kClockDoubt);
 }
 
 }  // namespace plantain

@@ -19,7 +19,7 @@ constexpr std::string_view kTableStart = "plantain";
 constexpr const char* kSet = "running";
 constexpr std::size_t kRules = 3;
 // After the mangle chains, which may set the whole mark.
-constexpr int kPriority = -140;
+constexpr int kHookPriority = -140;
 constexpr std::uint32_t kTypeOfMarks = 19;  // Only for `nft list`.
 constexpr std::uint32_t kLoopbackIndex = 1;
 
@@ -120,9 +120,9 @@ class Transaction {
   }
 
   void add_chain(const char* name, const char* type, std::uint32_t hook, const std::vector<Fields>& rules) {
-    add(NFT_MSG_NEWCHAIN,
-        {text(NFTA_CHAIN_NAME, name), text(NFTA_CHAIN_TYPE, type),
-         nested(NFTA_CHAIN_HOOK, {number(NFTA_HOOK_HOOKNUM, hook), number(NFTA_HOOK_PRIORITY, kPriority)})});
+    add(NFT_MSG_NEWCHAIN, {text(NFTA_CHAIN_NAME, name), text(NFTA_CHAIN_TYPE, type),
+                           nested(NFTA_CHAIN_HOOK, {number(NFTA_HOOK_HOOKNUM, hook),
+                                                    number(NFTA_HOOK_PRIORITY, kHookPriority)})});
     for (const Fields& rule : rules)
       add(NFT_MSG_NEWRULE, {text(NFTA_RULE_CHAIN, name), nested(NFTA_RULE_EXPRESSIONS, rule)});
   }

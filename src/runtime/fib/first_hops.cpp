@@ -14,7 +14,7 @@ namespace {
 using namespace netlink;
 
 // Just before the rules of [capture].
-constexpr std::uint32_t kPriority = 32'764;
+constexpr std::uint32_t kFirstHopPriority = 32'764;
 // A host has one IGP, and so one such router.
 constexpr std::uint32_t kTable = kLastRoutersTable;
 
@@ -35,7 +35,7 @@ int FirstHops::change_rule(Rule rule, int type, int flags) const {
   Request request(type, NLM_F_ACK | flags,
                   fib_rule_hdr{.family = AF_INET, .action = std::uint8_t(acts ? FR_ACT_TO_TBL : FR_ACT_NOP)});
   nl_msg* const message = request.message();
-  require(nla_put_u32(message, FRA_PRIORITY, kPriority));
+  require(nla_put_u32(message, FRA_PRIORITY, kFirstHopPriority));
   require(nla_put_u8(message, FRA_PROTOCOL, kCaptureProtocol));
   require(nla_put_u8(message, FRA_IP_PROTO, IPPROTO_UDP));
   require(nla_put(message, rule == Rule::kSending ? FRA_DPORT_RANGE : FRA_SPORT_RANGE, sizeof ports_,

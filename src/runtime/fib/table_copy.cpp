@@ -9,8 +9,8 @@ namespace plantain {
 namespace {
 
 // Whatever has been missed is mended by a check. The factors bound the share of a core that checks take.
-constexpr Duration kCheckInterval = 60s;
-constexpr int kCheckRestFactor = 50;
+constexpr Duration kRereadInterval = 60s;
+constexpr int kRereadRestFactor = 50;
 constexpr int kEarlyCheckRestFactor = 20;
 // Lifetimes change without notice, so they are checked more often, and still more as one nears its end.
 constexpr Duration kLifetimeCheckInterval = 1s;
@@ -371,7 +371,7 @@ Instant TableCopy::next_check(const TableReader& reader) const {
   const Instant last = reader.last_read();
   if (reader.is_suspected()) return last + kEarlyCheckRestFactor * reader.effort();
   if (&reader == &readers_.front() || (endings_.empty() && !saw_lifetime_))
-    return last + std::max(kCheckInterval, kCheckRestFactor * reader.effort());
+    return last + std::max(kRereadInterval, kRereadRestFactor * reader.effort());
   const Instant usual = last + std::max(kLifetimeCheckInterval, kEarlyCheckRestFactor * reader.effort());
   const auto ending = endings_.upper_bound({last, kLast});
   if (ending == endings_.end()) return usual;

@@ -10,7 +10,7 @@ namespace {
 
 // A round takes a few milliseconds, so most of the time is left for the reading.
 constexpr std::size_t kLookupsPerRound = 500;
-constexpr Duration kRest = 10ms;
+constexpr Duration kLookupRest = 10ms;
 // For each IP version. Further destinations wait for the reading.
 constexpr std::size_t kMostAnswers = 100'000;
 
@@ -52,7 +52,7 @@ void UnreadRoutes::look_up(TableCopy& copy) {
   for (std::size_t i = 0; i < changed.size(); ++i) {
     if (changed[i]) answers_[i] = std::move(changed[i]);
   }
-  look_up_at_ = Instant::clock::now() + kRest;
+  look_up_at_ = Instant::clock::now() + kLookupRest;
 }
 
 // A look-up does not name a route that discards, so all those are fetched at the first need.
