@@ -41,3 +41,8 @@ Left: with a legacy end and over four members, small flows stay on a member that
 | Now, without bundles | 1,416 | 3,115 | 1,428 |
 
 A scenario's `load` still counts a bundle's traffic on one member. Sharing it there changed what stored scenarios with parallel links offer, by their number.
+
+## Open: members of unequal, unstated rates
+
+Parallel links of 10 and 1 Mbit/s, with one cost and no `capacity_mbps`, lose 29% of 4 Mbit/s for good, where 0.10.0 lost none because it left the second idle. Each gets half, as in plain Linux.
+The thin member learns its rate, but shares follow only stated ones. A cure would weigh a member that has a learnt rate by that, and one without by more than it carries, and keep the weights after the rate is forgotten.
