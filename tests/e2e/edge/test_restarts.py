@@ -11,6 +11,7 @@ import pytest
 
 from circuits import Circuit
 from customers import Customer, ip_packet
+from known_issues import Owed, known_issue
 from marked_traffic import Wire
 from raw_packets import UDP, Ends
 from routers import wait_for
@@ -266,3 +267,21 @@ def test_a_restarted_owner_serves_an_asymmetric_source_and_its_own_customers_at_
     wait_for(lambda: sender.send(receiver.address, b"a", "10.3.0.1") or b"a" in receiver.received, "a way")
     wait_for(lambda: receiver.send(receiver.address, b"own") or b"own" in receiver.received, "a way")
     assert b.counter("drops", "restarting") == 0
+
+
+@pytest.mark.root
+@known_issue("a frozen keeper holds the device, so the next life cannot open it")
+def test_a_router_starts_though_its_keeper_is_frozen(network):
+    line = Line(network)
+    keeper = keeper_of(line.edge)
+    os.kill(keeper, signal.SIGSTOP)
+    try:
+        line.edge.stop()
+        line.start_edge()
+    except AssertionError as error:
+        if f"{line.edge.name} exited" not in str(error):
+            raise
+        line.edge.kill()
+        raise Owed(line.edge.log().splitlines()[-1]) from error
+    finally:
+        os.kill(keeper, signal.SIGKILL)
