@@ -28,17 +28,18 @@ Small flows so leave the full link, and the large one goes from link to link bef
 
 **Cost.** A move can reorder a flow. About 15% of a flow that fits no link came out of order, where 18 to 50% had been lost. On links with room it was 3 to 5 packets of 5,000 in each of six runs; before, none in four runs, and 161 and 549 in two.
 
-## Dropping the large flow first did not help
+## The small flows still lose
 
-The shares are of the small flows' packets after the first 2 s, with 12 Mbit/s offered over four links. Each range is of three runs, made three or five at a time on three cores of a busy host, and not alternately, so they show only that the fault stands.
+The shares are of the small flows' packets after the first 2 s, with 12 Mbit/s offered over four links. Runs were made three or five at a time on three cores, some beside a compiler, and not alternately, so they show only that the fault stands.
 
 | | Links of 2.5 Mbit/s | Of 4 |
 | --- | --- | --- |
 | The IGP alone, over all runs | 7 to 17% | 2 to 8% |
-| 0.10.0 | | 37 to 43% |
-| Now | 44 to 57% | 18 to 25%, and later 28 to 52% |
-| A flow counts as light after 30 ms without a packet | 44 to 54% | 11 to 37% |
-| Large flows are dropped first (`experiments/unfinished/large-flows.md`) | 56 to 62% | 26 to 54% |
+| 0.10.0, three runs beside a compiler | | 37 to 43% |
+| Now, three runs | 44 to 57% | 18 to 25% |
+| Now, beside a compiler | 56 to 62% | 26 to 54% |
+| A flow counts as light after 30 ms without a packet, three runs | 44 to 54% | 11 to 37% |
 
-The guess was that the queue drops the wrong packets. But it stood at 750 ms even with the large flow kept out, and the tunnel sent 1 to 4 Mbit/s at the end of the runs that we looked at. The pace is the cause to look for.
-With links of 4, the tunnel then delivers less in all than the IGP alone. One earlier set, without the changes for LAGs but with the new light flows, lost only 0 to 5% there; whether that was the build or a calmer host is not known.
+The guess was that the queue drops the wrong packets. But packets waited up to 750 ms, and were given up whatever their flow. With links of 4, the tunnel can then deliver less in all than the IGP alone.
+One earlier set, with the new light flows but without the changes for LAGs, lost only 0 to 5% there; whether that was the build or a calmer host is not known.
+Dropping large flows first is written and has not been run (`experiments/unfinished/large-flows.md`).
