@@ -25,7 +25,7 @@ So compiling is most of it, and the tests with deadlines are a floor of about 7 
 | The wire's records are judged beside other big tests | Not measured alone. Real routers still take turns, by a lock. |
 
 **What lost.** Precompiled headers saved about a fifth of a sanitized file, and half as much as compiling together. Clang in place of GCC for ASan looked about a fifth quicker, too little for a second set of warnings.
-Compiling the tests together needs dozens of renamed helpers, and so does `tools/cli`.
+Compiling the tests together needs dozens of renamed helpers, and so does `tools/cli`. One batch of `core/forward` had not compiled under ASan after 400 s of CPU, so that folder is left out too.
 
 **Wrong guess.** That a developer's build would fill ccache for CI. The cache's key includes `-Werror`, which only CI sets.
 
