@@ -24,6 +24,9 @@ So compiling is most of it, and the tests with deadlines are a floor of about 7 
 | Three queues of work without deadlines | Two left the host over 40% idle for about 2.5 of 24 minutes, while one waited for its last test. |
 | The wire's records are judged beside other big tests | Not measured alone. Real routers still take turns, by a lock. |
 
+With nearly warm caches, the work without deadlines took 9 minutes, the small networks 4 and the sanitized ones 1. The aim is missed.
+At 16 files at once, `test_a_queue_that_is_never_empty_loses_no_fresh_packet` timed out in one run of two, so it now runs alone. That load was the cause is not confirmed.
+
 **What lost.** Precompiled headers saved about a fifth of a sanitized file, and half as much as compiling together. Clang in place of GCC for ASan looked about a fifth quicker, too little for a second set of warnings.
 Compiling the tests together needs dozens of renamed helpers, and so does `tools/cli`. One batch of `core/forward` had not compiled under ASan after 400 s of CPU, so that folder is left out too.
 

@@ -66,6 +66,8 @@ def keep_a_queue(host, router, send, seconds):
     return max(longest, time.monotonic() - top_ups[0][0])
 
 
+@pytest.mark.big  # It counts on the router reading every frame in time.
+@pytest.mark.usefixtures("calm_host")
 @pytest.mark.parametrize("is_moved, length", [(False, 32_000), (True, 2000)])
 def test_a_queue_that_is_never_empty_loses_no_fresh_packet(network, is_moved, length):
     host, router, send = start_ingress(network, is_moved)

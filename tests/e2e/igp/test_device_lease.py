@@ -62,4 +62,6 @@ def test_the_filter_that_a_killed_router_leaves_takes_nothing_from_the_devices_n
             socket.socket(type=socket.SOCK_DGRAM) as sender:
         fcntl.ioctl(device, set_interface, struct.pack("16sH22x", b"pl0", tun_without_header))
         os.set_blocking(device.fileno(), False)
+        # Linux tells of the carrier a moment later, and ignores the route until then.
+        wait_for(lambda: "linkdown" not in network.run_in(FIRST, "ip route show 192.0.2.1"), "the carrier")
         wait_for(arrives, "a packet")
