@@ -1,4 +1,4 @@
-// What users are owed, and one link does not give yet. The README describes each.
+// What users are owed, and one link does not give yet. docs/known-issues.md describes each.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 

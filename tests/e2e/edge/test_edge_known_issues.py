@@ -1,4 +1,4 @@
-"""What customers are owed at the edge and do not get. Each is in the README's known issues."""
+"""What customers are owed at the edge and do not get. Each is in docs/known-issues.md."""
 import pytest
 
 from circuits import Circuit, receive, start_edge

@@ -1,4 +1,4 @@
-"""What boxes among stock routers still lose or send the long way. See the README's known issues."""
+"""What boxes among stock routers still lose or send the long way. See docs/known-issues.md."""
 import pytest
 
 from known_issues import expect_owed, known_issue

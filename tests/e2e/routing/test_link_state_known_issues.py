@@ -1,4 +1,4 @@
-"""What users are owed, and link state does not give yet. The README's known issues describe each."""
+"""What users are owed, and link state does not give yet. docs/known-issues.md describes each."""
 import contextlib
 import json
 import queue

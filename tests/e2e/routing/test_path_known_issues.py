@@ -1,4 +1,4 @@
-"""What users are owed, and routing and balancing do not give yet. The README's known issues describe each."""
+"""What users are owed, and routing and balancing do not give yet. docs/known-issues.md describes each."""
 import pytest
 
 from simulated import loss_from, traffic
