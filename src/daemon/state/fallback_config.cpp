@@ -57,10 +57,8 @@ std::string identity_of(const fs::path& file) {
 }
 
 // Those that a trial writes as it begins.
-std::vector<fs::path> witnesses(const fs::path& state_dir, const TrialNotes& notes) {
-  std::vector<fs::path> files = notes.files();
-  files.insert(files.end(), {state_dir / kFallbackFile, state_dir / kTriedFile, state_dir / kUndoneFile});
-  return files;
+std::array<fs::path, 3> witnesses(const fs::path& state_dir) {
+  return {state_dir / kFallbackFile, state_dir / kTriedFile, state_dir / kUndoneFile};
 }
 
 std::string text_with_keys(RouterConfig config) {
@@ -172,8 +170,10 @@ struct TrialRecord {
     return record;
   }
 
-  bool has_original_among(const std::vector<fs::path>& files) const {
-    return std::ranges::any_of(files, [this](const fs::path& file) {
+  // A trial's end removes the originals, and closes the notes. Without either, this may be an old backup.
+  bool is_bare_copy(const fs::path& state_dir, const TrialNotes& notes) const {
+    if (originals.empty() || trial == notes.open_trial() || notes.is_settled(trial)) return false;
+    return std::ranges::none_of(witnesses(state_dir), [this](const fs::path& file) {
       const std::string identity = identity_of(file);
       return !identity.empty() && originals.find(identity) != std::string::npos;
     });
@@ -182,9 +182,6 @@ struct TrialRecord {
 
 // Of files that have the fingerprint `print`, unless they do not load. An edit during the trial is as
 // unconfirmed as the trial.
-//
-// A trial's end removes or replaces each of its witnesses. So it has not ended if one of the originals is
-// still there, and copies alone prove nothing.
 bool is_unconfirmed(const fs::path& file, const RouterConfig& places, const std::string& fallback_text,
                     const std::optional<std::string>& print) {
   const FileTimes edited = last_edit(file, places.key_file);
@@ -203,13 +200,8 @@ bool is_unconfirmed(const fs::path& file, const RouterConfig& places, const std:
   // The files may have been restored with it. If they load, `places` is all that they say.
   if (notes.is_settled(record->trial)) return was_tried && !notes.is_confirmed(hash_without_places(places));
   const bool is_copy = record->trial != fallback.made && record->mark_made != times_of(mark).made;
-  if (record->originals.empty()) {
-    if (print && is_copy && record->trial != notes.open_trial()) return was_tried;
-  } else if (!record->has_original_among(witnesses(state_dir, notes))) {
-    spdlog::warn("{} is a copy from a trial that may have been confirmed since, so the files count",
-                 printable(state_dir.native()));
-    return false;
-  }
+  if (record->is_bare_copy(state_dir, notes)) return false;
+  if (record->originals.empty() && print && is_copy && record->trial != notes.open_trial()) return was_tried;
   if (print && is_undone) return was_tried;
   const std::int64_t end = is_undone ? std::min(record->end, times_of(mark).written) : record->end;
   // An older file may have been put in place since, unless the files were copied with the folder.
@@ -242,7 +234,15 @@ std::optional<FallbackStart> read_fallback(const fs::path& file, const RouterCon
   const std::string print = fingerprint(file, to_compare);
   if (is_unconfirmed(file, in_files, text, print) && hash_of(to_compare) != hash_of(fallback))
     return FallbackStart{with_places_of(in_files, fallback), print};
-  discard_fallback(file, in_files);
+  if (const auto record = TrialRecord::read(in_files.state_dir);
+      record && record->is_bare_copy(in_files.state_dir, TrialNotes(file, in_files))) {
+    spdlog::warn(
+        "{} is a copy from a trial that may have been confirmed since, so the files count; to undo that "
+        "trial, copy {}.trial too and restart",
+        printable(in_files.state_dir.native()), printable(file.filename().native()));
+  } else {
+    discard_fallback(file, in_files);
+  }
   return std::nullopt;
 }
 
@@ -275,12 +275,11 @@ std::string store_fallback(const fs::path& file, const RouterConfig& known_good,
         !holds(folder / kFallbackFile, text))
       write_text_file(folder / kFallbackFile, text, Readers::kOwnerOnly, Outlasts::kPowerCut);
     const std::int64_t trial = times_of(folder / kFallbackFile).made;
-    TrialNotes notes(file, known_good);
-    notes.open(trial, folder);
+    TrialNotes(file, known_good).open(trial, folder);
     const auto deadline = std::chrono::system_clock::now().time_since_epoch() + patience;
     write_text_file(folder / kTriedFile, print + '\n', Readers::kOwnerOnly, Outlasts::kPowerCut);
     std::string originals(kOriginalsLead);
-    for (const fs::path& witness : witnesses(folder, notes)) originals += identity_of(witness);
+    for (const fs::path& witness : witnesses(folder)) originals += identity_of(witness);
     write_text_file(folder / kDeadlineFile,
                     fmt::format("{} {} {} {}{}", deadline / 1ns, trial, times_of(folder / kTriedFile).made,
                                 originals, has_default_socket(file, known_good) ? "\n" : kNamedSocket),

@@ -17,7 +17,6 @@ class TrialNotes {
   // Reads them. `file` is the configuration.
   TrialNotes(const std::filesystem::path& file, const RouterConfig& places);
 
-  const std::vector<std::filesystem::path>& files() const { return files_; }
   bool is_empty() const { return settled_ == 0 && open_ == 0; }
   // It was confirmed, or later files were.
   bool is_settled(std::int64_t trial) const { return trial <= settled_; }

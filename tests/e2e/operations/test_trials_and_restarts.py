@@ -7,7 +7,6 @@ import time
 
 import pytest
 
-from known_issues import expect_owed, known_issue
 from routers import SECRET, wait_for
 from slow_disk import slow_disk
 from test_safe_changes import try_for, use_key
@@ -253,19 +252,16 @@ def test_a_file_that_loses_its_socket_during_a_trial_is_undone_with_it(network):
     assert a.json("show", "config")["name"] == "a"
 
 
-@pytest.mark.parametrize("taken", ["on trial", "undone", "with the notes", "by hard links"])
+@pytest.mark.parametrize("taken", ["on trial", "undone", "by hard links"])
 def test_a_backup_from_a_trial_overrides_no_confirmed_files_on_a_rebuilt_host(a, taken):
     undo(a) if taken == "undone" else try_for(600, a)
     notes = [a.file.with_name(f"{a.file.name}.trial"), a.socket.with_name(f"{a.socket.name}.settled")]
-    saved = {note: note.read_bytes() for note in notes if taken == "with the notes"}
     backup = shutil.copytree(a.state, a.network.folder / "backup",
                              copy_function=os.link if taken == "by hard links" else shutil.copy2)
     a.run("reload" if taken == "undone" else "confirm")
     a.kill()
     for note in notes:
         note.unlink()
-    for note, text in saved.items():
-        note.write_bytes(text)
     shutil.rmtree(a.state)
     backup.rename(a.state)
     for _ in range(2):
@@ -303,15 +299,33 @@ def test_a_trial_of_0_10_0_is_undone_here_and_ours_there(network, released, end_
         a.kill()
 
 
-@known_issue("copies alone look the same as a backup from a trial that was confirmed since")
-def test_an_undo_outlasts_a_move_of_the_whole_host_by_copying(a):
+@pytest.mark.parametrize("end_trial", [undo, lambda router: try_for(600, router)], ids=["undone", "on"])
+def test_an_undo_outlasts_a_move_of_the_whole_host_by_copying(a, end_trial):
+    end_trial(a)
+    reboot(a)
+    move_by_copying(a.state)
+    for file in a.file, a.file.with_name(f"{a.file.name}.trial"):
+        shutil.copy2(file, a.network.folder / "copy").rename(file)
+    for _ in range(2):
+        a.start()
+        assert a.port(1)["cost"] == 10
+        a.kill()
+
+
+def test_a_copy_that_lacks_its_note_keeps_its_fallback_until_that_is_copied_too(a):
     undo(a)
     reboot(a)
     move_by_copying(a.state)
     note = a.file.with_name(f"{a.file.name}.trial")
-    shutil.copy2(note, a.network.folder / "copy").rename(note)
+    text = note.read_bytes()
+    note.unlink()
     a.start()
-    expect_owed(a.port(1)["cost"], 10, known=20)
+    a.wait_for_log("may have been confirmed since")
+    assert a.port(1)["cost"] == 20
+    a.stop()
+    note.write_bytes(text)
+    a.start()
+    assert a.port(1)["cost"] == 10
 
 
 def test_a_kill_before_the_deadline_is_stored_leaves_the_files_untried(a):
