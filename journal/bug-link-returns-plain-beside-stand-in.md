@@ -8,4 +8,6 @@
 - **Tests.** `StandIn.AnEncryptedLinkReturnsSoBesideIt` and `StandIn.TheInventoryCanKeepALinkBesideItPlain`.
 - **Cost.** A link that really is new may be encrypted though nobody asked.
 - **The other settings** at first stayed with the stand-in. Now a link that takes over another's ports leaves a record of them, and one that comes as a new link on that wire gets them back. Both ends are in one file, so that a run which is cut short cannot part them.
-  A link that returns *in place of* its stand-in still takes over that one's settings: it looks the same as addresses that are changed and changed back, which must not revert later edits. Test: `StandIn.EachLinkThatReturnsBesideOthersHasTheSettingsThatItLeftWith`.
+  Test: `StandIn.EachLinkThatReturnsBesideOthersHasTheSettingsThatItLeftWith`.
+- **In place of its stand-in** it took over that one's settings, since that looks the same as interfaces that are renamed and renamed back, which must not revert later edits. The record now also holds the stand-in as it began, so the return is a three-way merge.
+  What came with the stand-in goes with it, and what was edited later stays. Restoring everything would have turned off encryption that was added meanwhile. Tests: `StandIn.ALinkThatReturnsInItsPlace…` and `StandIn.WhatWasEditedAfterItCame…`.

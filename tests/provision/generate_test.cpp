@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <regex>
@@ -560,13 +559,29 @@ TEST_F(StandIn, TheInventoryCanKeepALinkBesideItPlain) {
 
 TEST_F(StandIn, ALinkReturnsBesideItWithItsOtherSettingsToo) { EXPECT_EQ(port_on_return().mtu, 1400); }
 
-// A known issue: it looks the same as interfaces that are changed, and later changed back.
-TEST_F(StandIn, StillGivesItsSettingsToALinkThatReturnsInItsPlace) {
+TEST_F(StandIn, ALinkThatReturnsInItsPlaceHasItsOwnSettings) {
+  const std::string link = R"(link = [{ name = ["a", "b"], interfaces = )";
+  generate({{"a", "b"}}, link + R"(["a0", "b0"], mtu_bytes = 1400, encrypt = true, capacity_mbps = 10 }])");
+  generate({{"a", "b"}}, link + R"(["a1", "b1"], mtu_bytes = 9000, encrypt = false, capacity_mbps = 99 }])");
+  for (const int wire : {0, 0, 1, 0}) {
+    generate({{"a", "b"}}, link + fmt::format(R"(["a{0}", "b{0}"] }}])", wire));
+    for (const char* name : {"a", "b"}) {
+      const PortSettings port = config(name).router.ports.at(0);
+      EXPECT_EQ(std::tuple(port.mtu, port.encrypt, port.capacity_mbps),
+                wire == 0 ? std::tuple(1400, true, 10.0) : std::tuple(9000, false, 99.0));
+    }
+  }
+}
+
+// The same runs, by an operator who renames the interfaces and later renames them back.
+TEST_F(StandIn, WhatWasEditedAfterItCameOutlastsIt) {
   const std::string link = R"(link = [{ name = ["a", "b"], interfaces = )";
   generate({{"a", "b"}}, link + R"(["a0", "b0"], mtu_bytes = 1400 }])");
   generate({{"a", "b"}}, link + R"(["a1", "b1"], mtu_bytes = 9000 }])");
+  generate({{"a", "b"}}, link + R"(["a1", "b1"], encrypt = true }])");
   generate({{"a", "b"}}, link + R"(["a0", "b0"] }])");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(config("a").router.ports.at(0).mtu, 1400), "9000");
+  EXPECT_TRUE(config("a").router.ports.at(0).encrypt);
+  EXPECT_EQ(config("a").router.ports.at(0).mtu, 1400);
 }
 
 // Each wire has settings of its own, which the inventory gives only the first time. A link that comes while

@@ -45,7 +45,11 @@ Settings port_settings(const RouterConfig& config, const PortSettings& port) {
       {"tags", labels_as_toml(port.tags)},
       {"risk_groups", labels_as_toml(port.risk_groups)},
       {"local_address", port.outlet.address ? toml_string(to_string(*port.outlet.address)) : kUnset},
-      {"interface", interface != config.interfaces.end() ? toml_string(interface->second) : kUnset}};
+      {"interface", interface != config.interfaces.end() ? toml_string(interface->second) : kUnset},
+      {"description", toml_string(port.description)},
+      {"mtu_bytes", std::to_string(port.mtu)},
+      {"drained", port.drained ? "true" : kOff},
+      {"encrypt", port.encrypt ? "true" : kOff}};
 }
 
 Settings access_settings(const RouterConfig& config) {
@@ -153,13 +157,10 @@ class Updater {
       if (find_port(before_, port.number) != nullptr) continue;
       added.push_back(port_settings(wanted_, port));
       std::erase_if(added.back(), [](const auto& setting) {
-        return setting.second == kUnset || setting.second == "[]" || setting.second == kOff;
+        const auto& [key, value] = setting;
+        return value == kUnset || value == "[]" || value == kOff || value == toml_string("") ||
+               (key == "mtu_bytes" && value == std::to_string(PortSettings{}.mtu));
       });
-      // These it has only from the inventory, or from its time before.
-      if (!port.description.empty()) added.back().emplace_back("description", toml_string(port.description));
-      if (port.mtu != PortSettings{}.mtu) added.back().emplace_back("mtu_bytes", std::to_string(port.mtu));
-      if (port.drained) added.back().emplace_back("drained", "true");
-      if (port.encrypt) added.back().emplace_back("encrypt", "true");
       note_port(port, "added");
     }
     editor_.change_tables("port", removed, added);
