@@ -25,7 +25,10 @@ And a limit that is lowered to what a router already uses leaves it no room even
 **Found by an independent model-run check.** Only equal digests ended a lack, and they never come beside a neighbour that is short too. A router that had room again then cut all its sound links, for as long as that lasted.
 It now also remembers which parts it refused. And it went on counting on room that it had once been granted, after the table had shrunk.
 
-**Cost.** A limit within 35 MiB of what a million prefixes need now refuses some of them, where they just fitted. Neighbours send the missing parts again and again. Those behind the router can choose a shorter prefix for the 2 to 4 s until they are cut.
+**Cost.** A limit within 35 MiB of what a million prefixes need now refuses some of them, where they just fitted. Neighbours send the missing parts again and again. Those behind the router can choose a shorter prefix until they are cut.
+
+That took 2 to 4 s at first, since a round had to be long enough for a slow neighbour to offer the *newest* part. But any newer offer shows that a neighbour is not cut off, and news is offered at once. So a round is 0.5 s, and spares a neighbour that has advanced in it.
+Equal digests would be quicker evidence still, but say nothing of a neighbour that holds more than this router and has only later lost its way round.
 
 ## Files
 

@@ -1,6 +1,5 @@
 // A router with no room for the network's prefixes goes on, and nobody sends their packets to another owner.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "control/numbered_prefixes.hpp"
 
@@ -93,7 +92,7 @@ TEST_F(ShortOfMemory, ANeighbourThatLosesItsWayRoundIsLeftOnceItMissesAChange) {
   net.run(5s);
   EXPECT_EQ(net[1].route_to(2), 2);
   give(0, numbered_prefixes(0, kMany + 100));
-  net.run(5s);
+  net.run(1500ms);
   EXPECT_EQ(net[1].route_to(2), 0);
   EXPECT_EQ(net[1].route_to(0), 1);
 }
@@ -149,20 +148,20 @@ TEST_F(ShortOfMemory, RoomThatItOnceHadIsNotTakenForGranted) {
   EXPECT_FALSE(net.databases_agree());
 }
 
-// A known issue: only a round without its offer shows that a neighbour depends on this router.
-TEST_F(ShortOfMemory, StillLetsThoseBehindItUseAShorterPrefixForTwoSeconds) {
-  net[1].has_room = true;
-  give(0, numbered_prefixes(0, 1));
-  net.run(5s);
-  net[1].has_room = false;
-  give(0, numbered_prefixes(0, 4 * kMany));
-  const auto until_it_leaves_the_cover = [&](std::size_t router) {
-    return net.run_until([&] { return owner_seen_by(net[router], 4 * kMany - 1) != kCover; }, 10s) / 1ms;
-  };
-  until_it_leaves_the_cover(1);
-  const auto later = until_it_leaves_the_cover(4);
-  EXPECT_LT(later, 4100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(later, 1000), "later");
+TEST_F(ShortOfMemory, ThoseBehindItLeaveAShorterPrefixWithinASecond) {
+  for (Duration phase = 0ms; phase < 500ms; phase += 110ms) {
+    net[1].has_room = true;
+    give(0, numbered_prefixes(0, 1));
+    net.run(5s + phase);
+    net[1].has_room = false;
+    give(0, numbered_prefixes(0, 4 * kMany));
+    const auto until_it_leaves_the_cover = [&](std::size_t router) {
+      return net.run_until([&] { return owner_seen_by(net[router], 4 * kMany - 1) != kCover; }, 10s) / 1ms;
+    };
+    until_it_leaves_the_cover(1);
+    EXPECT_LT(until_it_leaves_the_cover(4), 1000);
+    EXPECT_EQ(net.run_until([&] { return net[1].route_to(0) != 1 || net[1].route_to(2) != 2; }, 3s), 3s);
+  }
 }
 
 }  // namespace

@@ -10,8 +10,10 @@ constexpr std::size_t kStep = 16'384;
 constexpr std::uint16_t kPartsOfASmallTable = 8;
 // For each prefix in the database: parts run ahead of the table, and a withdrawal lists them all once more.
 constexpr std::size_t kSpareBytesPerPrefix = 24;
-// A neighbour that has what this router lacks offers it again within this time (rule F5).
-constexpr Duration kRound = 2s;
+// A neighbour that has news of an owner's offers some of it within this time (rule F2).
+constexpr Duration kRound = 500ms;
+// A digest may be this much older than the last offer.
+constexpr Duration kDigestLag = 1s;
 
 // In prefixes. An empty part takes as much memory as eight.
 std::size_t size_of(const Advert* part) { return part != nullptr ? part->prefix_count() + 8 : 0; }
@@ -39,6 +41,7 @@ bool Overflow::admits(const Advert& part, PortNumber from, Instant now) {
   const Sequence sequence = part.version().sequence;
   Lack& lack = lacks_.try_emplace(part.key().origin, Lack{.newest = sequence}).first->second;
   Offer& offer = lack.offers.try_emplace(from, Offer{sequence}).first->second;
+  offer.has_advanced |= compare_sequences(sequence, offer.newest) > 0;
   for (Sequence* newest : {&lack.newest, &offer.newest}) {
     if (compare_sequences(sequence, *newest) > 0) *newest = sequence;
   }
@@ -59,10 +62,9 @@ void Overflow::will_store(const Advert& part) {
 
 bool Overflow::review(const std::vector<PortNumber>& ports, absl::FunctionRef<bool(PortNumber)> is_settled,
                       Instant now) {
-  // A digest may be older than the last offer.
   for (auto& [owner, lack] : lacks_) {
     absl::erase_if(lack.offers, [&](const auto& entry) {
-      return now >= entry.second.last + kRound / 2 && is_settled(entry.first);
+      return now >= entry.second.last + kDigestLag && is_settled(entry.first);
     });
   }
   // Digests tell if what was refused has left the network. They never agree with a neighbour that is short
@@ -78,8 +80,9 @@ bool Overflow::review(const std::vector<PortNumber>& ports, absl::FunctionRef<bo
     const std::optional<Sequence> due = std::exchange(lack.due, lack.newest);
     for (const PortNumber port : ports) {
       const auto offer = lack.offers.find(port);
-      if (due && (offer == lack.offers.end() || compare_sequences(offer->second.newest, *due) < 0))
-        cut.insert(port);
+      const bool is_known = offer != lack.offers.end();
+      if (is_known && std::exchange(offer->second.has_advanced, false)) continue;
+      if (due && (!is_known || compare_sequences(offer->second.newest, *due) < 0)) cut.insert(port);
     }
   }
   return std::exchange(cut_, cut) != cut;

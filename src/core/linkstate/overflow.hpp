@@ -34,6 +34,7 @@ class Overflow {
   struct Offer {
     Sequence newest{};
     Instant last{};
+    bool has_advanced = true;  // In this round. Then its neighbour may only be slow.
   };
   struct Lack {
     absl::btree_map<PortNumber, Offer> offers;
