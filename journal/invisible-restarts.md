@@ -58,6 +58,11 @@ The longest pause, as a table grew, was 22 ms against 5 to 10; one run of each h
 - **That a router which can be reached is ready.** One that reads its prefixes from the kernel dropped 100 released packets as not its own. They now wait until it has read them.
 - **That what has waited may go wherever a new packet would.** When an owner was given up, its held packets would have gone to a default route in one burst. They are dropped.
 
+## Two later faults
+
+- **A frozen keeper** held the device, and no next life could start. That life now kills a keeper that has not answered in a second. Linux names as a client's peer the process that last listened, which was the router, so the keeper listens again. Waking it would do for a signal, but not for a frozen cgroup.
+- **"It is malformed"** was logged at most quick restarts. The first guess was the veil on a session's first items. In fact the socket for pulses is bound before the workers', and until then gets all that neighbours still send to the last life. Such data now counts as of an earlier session.
+
 ## Left
 
 - If the keeper is killed with the router, or the last life was 0.10.0's, the old refusal applies, with its gap: a copy that enters by an owner of its source is delivered. Closing that needs [a second of total loss](bug-waits-on-the-way-back.md).

@@ -2,14 +2,18 @@
 
 #include <poll.h>
 #include <spawn.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <fstream>
+#include <optional>
 
 namespace plantain {
 namespace {
@@ -56,12 +60,25 @@ bool receive_descriptors(int socket, std::vector<FileDescriptor>& descriptors) {
   return true;
 }
 
-// Anybody may bind an abstract address, or connect to one.
-bool is_own_user(const FileDescriptor& connection) {
+// Its process, if it is of this user: anybody may bind an abstract address, or connect to one.
+std::optional<pid_t> own_users_peer(const FileDescriptor& connection) {
   ucred peer{};
   socklen_t size = sizeof peer;
-  return ::getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
-         peer.uid == ::geteuid();
+  if (::getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.uid != ::geteuid())
+    return std::nullopt;
+  return peer.pid;
+}
+
+// Returns once it has closed all that it held.
+void kill_keeper(pid_t keeper) {
+  const FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, keeper, 0)));
+  std::string name;
+  std::getline(std::ifstream(fmt::format("/proc/{}/comm", keeper)), name);
+  if (name != kKeeperName || ::syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0) != 0)
+    return;
+  spdlog::warn("the last life's plantain-keep did not answer, and was killed");
+  pollfd end{process.get(), POLLIN};
+  ::poll(&end, 1, kLongestAnswer.tv_sec * 1000);
 }
 
 // `call` is bind or connect.
@@ -94,6 +111,7 @@ void unblock_signals() {
 }  // namespace
 
 int run_keeper() {
+  ::listen(kListener, SOMAXCONN);  // Again, since a client's peer is the process that last listened.
   ::prctl(PR_SET_NAME, kKeeperName.data());
   std::vector<FileDescriptor> kept;
   for (Instant ended = kNever;;) {
@@ -109,7 +127,7 @@ int run_keeper() {
       ended = Instant::clock::now();
       unblock_signals();
     } else if (const FileDescriptor asker(::accept(kListener, nullptr, nullptr));
-               has_ended && is_own_user(asker)) {
+               has_ended && own_users_peer(asker)) {
       hand_over(std::move(kept), asker);
       return 0;
     }
@@ -123,8 +141,11 @@ std::vector<FileDescriptor> Keeper::inherit() const {
   for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO})
     ::setsockopt(socket.get(), SOL_SOCKET, option, &kLongestAnswer, sizeof kLongestAnswer);
   std::vector<FileDescriptor> descriptors;
-  if (at_address(::connect, socket, address_) < 0 || !is_own_user(socket)) return {};
+  const auto keeper = at_address(::connect, socket, address_) == 0 ? own_users_peer(socket) : std::nullopt;
+  if (!keeper) return {};
   while (receive_descriptors(socket.get(), descriptors)) continue;
+  // One that is frozen would hold the device and the address for good.
+  if (pollfd closed{socket.get(), POLLRDHUP}; ::poll(&closed, 1, 0) == 0) kill_keeper(*keeper);
   return descriptors;
 }
 

@@ -27,6 +27,7 @@ class Keeper {
   explicit Keeper(const std::string& name);
 
   // What the last life's keeper still holds, if that life has ended. The keeper then has no copy left.
+  // One that does not answer within a second is killed.
   std::vector<FileDescriptor> inherit() const;
   bool is_running();
   // In place of what it held. Starts the process if need be, and throws if that fails.
