@@ -46,7 +46,8 @@ The earlier limits were tried again, where a figure is given.
 | `RateProbe.CostsNextToNothing…` | One packet, and 20 over five seeds | Both checks for no loss are back, beside the sum. They hold by their seed: other seeds lose a few packets, which stays a known issue. |
 | `Room.StillLeavesALossyLinkLate…` | A bound of 50% over 3 s | 30% over 5 s again |
 | `test_a_surge_over_links_with_no_stated_capacity…` | An expected failure | It had been restored before 0.10.0, and holds. |
-| `Balancer.StillLets300ShortFlowsMiss…` | An expected failure | It stays one, since it asks what promise 3 forbids. |
+| `Balancer.StillLets300ShortFlowsMiss…` | An expected failure | It stays one. The check of a *share* asked what promise 3 forbids. |
 
 For 300 flows to miss a path less than once in a million times, it needs a share of 4.5%. If others overload it so that it drops a part *f*, the pair loses 4.5% of *f*, which is over promise 3's 0.1% from *f* = 2.2%.
 Delivery goes first. A lasting flow is placed there instead (B4), but a short one has ended before it can be chosen.
+An independent model-run reading found that this rules out only hashing. Placing one new flow in 300 at its first packet would cost a third of a percent of *f*, and needs a look-up for each new flow. So the test of short flows is an open fault, and not impossible.
