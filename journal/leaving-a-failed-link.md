@@ -23,10 +23,18 @@ The deadline was 1.4 s at first. That withdrew a link whose host had stated 1.5 
 **What no sender can know.** Answers to what left before a cut may go on arriving from a queue. The wait for the next counts from the last of them, so a queue of over 1.2 s can delay the news past 2 s.
 Until it has drained, the sender sees the same datagrams as on a sound link. The promise assumes round trips well under a second.
 
-## Still open: a goodbye that is missed
+## A goodbye that is missed
 
-A stop may take 1.6 s (R7), and a neighbour that misses the goodbye needs 0.8 s more. The promise counts from the order to stop. `MissedGoodbye.*` shows it. No cure was built.
-A shorter wait would lose distant sources' packets, and a repeated goodbye can be missed too. The likely cure is to say in the beats that the router is stopping, so that the neighbour takes its next silence for the goodbye.
+A stop may take 1.6 s (R7), and a neighbour that missed the goodbye needed 0.8 s more, or 1.6 s beside a late host. The promise counts from the order to stop. One of 50,000 drawn schedules showed it, seed 66114523.
+
+| Option | |
+| --- | --- |
+| Wait less | Not built. Distant sources' packets would be lost at every stop. |
+| Repeat the goodbye | Not built. A stall or a burst of loss takes the repeats too. |
+| Say "stopping", and take the next silence for the goodbye | Not built. A stall in the wait would end it early, and the neighbour's own stall excuses the silence. |
+| Say how long the wait may be, in every status | Chosen. The neighbour has 1.6 s to hear it once, needs no evidence, and need not share the timers. |
+
+The status has no bit left, and 0.10.0 reads any large verdict as "suspect". But it skips unknown items, so an item needs no capability. A neighbour of 0.10.0 is as slow as before. Tests: `Stopping.*`.
 
 ## The other sentences that were eased with it
 

@@ -1,5 +1,4 @@
 // Promise 3: customers' packets leave a failed link within 2 s, whatever excuses its silence has.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/numbered_prefixes.hpp"
@@ -92,26 +91,61 @@ TEST_P(FailedLink, ThatWasOnlyLateReturnsWithItsFirstAnswer) {
   EXPECT_EQ(net[0].plane->ports()[0].counters.times_down, 0);
 }
 
-// The link is left within a second of the router's going. But the promise counts from the order to stop.
-TEST(MissedGoodbye, StillLeavesALinkInUseOverTwoSecondsAfterTheOrderToStop) {
-  FakeNetwork net(3, {{0, 1}, {1, 2}});
-  net.carries_data = true;
-  net.start_all();
-  const Instant ordered = net.now();
-  StopWatch watch(net[1].settings.timers, ordered);
-  ForwardCounters transit;
-  const auto may_go = [&] {
-    transit.passed_on.add();
-    return net.now() >= watch.next_look() && watch.may_go(*net[1].plane, transit, net.now());
-  };
-  net.run_until(may_go, 5s);
-  net.lose = [](const Flight& flight) { return flight.from == 1; };
-  net[1].plane->leave(net.now());
-  net[1].paused = true;
+// The promise counts from the order to stop. The parameter is the links' delay.
+struct Stopping : testing::TestWithParam<Duration> {
+  Stopping() {
+    net.delay = GetParam();
+    net.carries_data = true;
+    net.start_all();
+    net.run(4s);
+  }
+
+  // Router 1 waits for as long as it may, since transit keeps coming. Returns when it was ordered to stop.
+  Instant wait_to_go() {
+    const Instant ordered = net.now();
+    StopWatch watch(net[1].settings.timers, ordered);
+    net[1].plane->announce_stop(watch.longest_wait());
+    ForwardCounters transit;
+    const auto may_go = [&] {
+      transit.passed_on.add();
+      return net.now() >= watch.next_look() && watch.may_go(*net[1].plane, transit, net.now());
+    };
+    net.run_until(may_go, 5s);
+    EXPECT_EQ(net[0].route_to(1), 1);
+    EXPECT_EQ(net[0].plane->ports()[0].counters.times_down, 0);
+    return ordered;
+  }
+  void go_unheard() {
+    net.lose = [](const Flight& flight) { return flight.from == 1; };
+    net[1].plane->leave(net.now());
+    net[1].paused = true;
+  }
+
+  FakeNetwork net{3, {{0, 1}, {1, 2}}};
+};
+
+INSTANTIATE_TEST_SUITE_P(Delays, Stopping, testing::Values(1ms, 40ms, 150ms));
+
+TEST_P(Stopping, AMissedGoodbyeLeavesNoLinkInUseTwoSecondsAfterTheOrder) {
+  const Instant ordered = wait_to_go();
+  go_unheard();
   EXPECT_LT(net.run_until([&] { return net[0].route_to(1) == 0; }, 5s), 1s);
-  const auto taken = (net.now() - ordered) / 1ms;
-  EXPECT_LT(taken, 2600);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, 2000), "taken");
+  EXPECT_LE((net.now() - ordered) / 1ms, 2000);
+}
+
+TEST_P(Stopping, NoLatenessExcusesTheSilenceAfterIt) {
+  net[1].lateness = 800ms;
+  const Instant ordered = wait_to_go();
+  go_unheard();
+  net.run_until([&] { return net[0].route_to(1) == 0; }, 5s);
+  EXPECT_LE((net.now() - ordered) / 1ms, 2000);
+}
+
+TEST_P(Stopping, ASlowerRouterKeepsItsLinksForAllOfItsOwnWait) {
+  net[1].settings.timers.ordering = 2s;
+  net.apply_settings(1);
+  const Instant ordered = wait_to_go();
+  EXPECT_GT(net.now() - ordered, 3500ms);
 }
 
 }  // namespace

@@ -241,6 +241,8 @@ void ControlPlane::withdraw_groups(const GroupSet& groups) {
 
 void ControlPlane::retire(RouterId router) { parts_->link_state.retire(router); }
 
+void ControlPlane::announce_stop(Duration longest_wait) { parts_->link_state.announce_stop(longest_wait); }
+
 void ControlPlane::leave(Instant now) { parts_->link_state.leave(now); }
 
 void ControlPlane::advance(Instant now) {
@@ -299,6 +301,14 @@ std::vector<PortReport> ControlPlane::ports() const {
   std::vector<PortReport> reports;
   for (const auto& [number, port] : parts_->link_state.ports()) reports.push_back(port->report());
   return reports;
+}
+
+std::vector<PortNumber> ControlPlane::ports_last_drained() const {
+  std::vector<PortNumber> numbers;
+  for (const auto& [number, port] : parts_->link_state.ports()) {
+    if (port->was_drained()) numbers.push_back(number);
+  }
+  return numbers;
 }
 
 const Database& ControlPlane::database() const { return parts_->link_state.database(); }

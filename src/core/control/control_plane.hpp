@@ -64,6 +64,8 @@ class ControlPlane {
   void withdraw_groups(const GroupSet& groups);
   // Another router is gone for good (rule R9).
   void retire(RouterId router);
+  // Rule R7. The neighbours end their sessions after this time, even if they miss the goodbye.
+  void announce_stop(Duration longest_wait);
   // Tells the neighbours that this router is stopping, so that they need not wait for silence.
   void leave(Instant now);
 
@@ -75,6 +77,8 @@ class ControlPlane {
 
   const RouterSettings& settings() const;
   std::vector<PortReport> ports() const;
+  // Those that were drained in their last session, as far as the neighbours have said.
+  std::vector<PortNumber> ports_last_drained() const;
   const Database& database() const;
   void for_each_advert(const std::function<void(const Advert&)>& visit) const;
   // The prices of this router's links.

@@ -52,7 +52,8 @@ bool has_other_owners(const ControlPlane& plane) {
 }  // namespace
 
 StopWatch::StopWatch(const Timers& timers, Instant now)
-    : next_look_(now + timers.settling() + kDrainMargin - kQuietTime),
+    : begun_(now),
+      next_look_(now + timers.settling() + kDrainMargin - kQuietTime),
       last_look_(next_look_ + kQuietTime + kLongestWaitForSources) {}
 
 bool StopWatch::may_go(const ControlPlane& plane, const ForwardCounters& counters, Instant now) {

@@ -13,8 +13,10 @@ class StopWatch {
   // Call it at next_look().
   bool may_go(const ControlPlane& plane, const ForwardCounters& counters, Instant now);
   Instant next_look() const { return next_look_; }
+  Duration longest_wait() const { return last_look_ - begun_; }
 
  private:
+  Instant begun_;
   Instant next_look_;
   Instant last_look_;
   std::optional<std::uint64_t> carried_;  // Packets that could have gone elsewhere.

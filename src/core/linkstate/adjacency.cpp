@@ -27,6 +27,8 @@ constexpr Duration kPulsesKeepSession = 2s;
 constexpr Duration kShowDigestInterval = 1s;
 // No packet that the neighbour delivered before then can still come back (rule P3).
 constexpr Duration kLongDown = 2s;
+// A stopping neighbour's goodbye may be so late (rule R7).
+constexpr Duration kGoodbyeMargin = 100ms;
 
 }  // namespace
 
@@ -84,6 +86,7 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
   }
   report_.neighbor = hello.sender.router;
   may_lead_elsewhere_ = false;
+  neighbor_had_drained_ &= same_wiring;
 
   LinkSession link{
       .epoch = ++context_.last_epoch,
@@ -156,6 +159,12 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   context_.ports_changed |= message->status.lateness != session.neighbor.lateness;
   if (message->status.acknowledged != session.neighbor.acknowledged) session.awaited_since = now;
   session.neighbor = message->status;
+  if (const Duration left = 1ms * session.neighbor.stops_within_ms; left > 0ms)
+    session.neighbor_gone_by = std::min(session.neighbor_gone_by, now + left + kGoodbyeMargin);
+  // Once its link is up it has heard what was remembered here, and speaks for itself.
+  if (session.neighbor.synced && session.neighbor.link_status >= raw(LinkStatus::kUp))
+    neighbor_had_drained_ = session.neighbor.drained;
+  if (!session.synced) was_drained_ = session.neighbor.receiver_had_drained;
   // With items, a neighbour asks only for their acknowledgement. Without asking, they stand for a beat.
   const bool is_unawaited = !is_bare && !message->status.waiting;
   session.owes_beat |= is_bare && message->status.waiting;
@@ -393,6 +402,7 @@ void Adjacency::leave(Instant now, LinkCause cause) {
 void Adjacency::run_timers(Duration own_lateness, Instant now) {
   if (!session_) return;
   Session& session = *session_;
+  if (now >= session.neighbor_gone_by) return close_session(LinkCause::kNeighborLeft, now);
   const Timers& timers = context_.settings.timers;
   session.heard = std::min(session.heard + own_lateness, now);
   session.heard_beside_pulses = std::min(session.heard_beside_pulses + own_lateness, now);
@@ -683,15 +693,18 @@ void Adjacency::send_beat(bool is_quiet_beat, Instant now) {
 
 Status Adjacency::own_status(Instant now) const {
   const Session& session = *session_;
-  return {.synced = session.synced,
-          .waiting = is_waiting(now),
-          .same_wiring = session.same_wiring,
-          .drained = settings().drained,
-          .lateness = session.lateness,
-          .link_status = raw(status()),
-          .acknowledged = session.loads_received.highest(),
-          .acknowledged_bits = session.loads_received.recent(),
-          .database_digest = context_.database.digest()};
+  return {
+      .synced = session.synced,
+      .waiting = is_waiting(now),
+      .same_wiring = session.same_wiring,
+      .drained = settings().drained,
+      .lateness = session.lateness,
+      .link_status = raw(status()),
+      .acknowledged = session.loads_received.highest(),
+      .acknowledged_bits = session.loads_received.recent(),
+      .database_digest = context_.database.digest(),
+      .stops_within_ms = static_cast<std::uint16_t>(std::min<Duration>(context_.stops_within, 1min) / 1ms),
+      .receiver_had_drained = neighbor_had_drained_ && !session.neighbor.synced};
 }
 
 Bytes& Adjacency::begin_datagram(Instant now, Status extra) {

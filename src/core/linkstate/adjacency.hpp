@@ -43,6 +43,7 @@ struct PortContext {
   Duration hesitation{};                // Before a silent link is costed out (rule L4).
   Instant twin_heard = Instant::min();  // When a neighbour last had this router's id (rule S6).
   Instant pulse_arrived{};              // The one that is being received.
+  Duration stops_within{};              // Zero unless the router is stopping (rule R7).
   Bytes scratch;
 };
 
@@ -69,6 +70,9 @@ class Adjacency {
   void reconfigure(const PortSettings& settings, Instant now);
   // Silence so far was by other timers.
   void restart_timers(Instant now);
+  void tell_status() {
+    if (session_) session_->status_due = true;
+  }
   void leave(Instant now, LinkCause cause = LinkCause::kReconfigured);
 
   // Once a beat, first. `own_lateness` is not held against the neighbour.
@@ -107,6 +111,8 @@ class Adjacency {
   }
   // And that may have been so lately that what it delivered can still come back (rule P3).
   bool knew_a_recent_life() const { return knew_an_earlier_life() && !session_->was_long_down; }
+  // This port was drained in the session before the present one, as the neighbour says.
+  bool was_drained() const { return was_drained_; }
   LinkTerms terms() const;
   std::optional<AdvertLink> advertised() const;
   PortReport report() const;
@@ -131,6 +137,7 @@ class Adjacency {
     Instant first_answer_due = heard + round_trip;  // On the data port.
     Instant awaited_since{};                        // The next acknowledgement.
     Instant end_of_gap = kNever;
+    Instant neighbor_gone_by = kNever;
     AdvertPieces pieces;
     KeyCheck key_check;
     LinkFindings findings;
@@ -203,6 +210,8 @@ class Adjacency {
   std::vector<SharedKey> keys_ = context_.settings.keys_of(report_.settings);
   bool carrier_ = true;
   bool may_lead_elsewhere_ = false;  // The far end has been edited since the last session.
+  bool was_drained_ = false;
+  bool neighbor_had_drained_ = false;
   Instant next_offer_{};
   Sightings sightings_;
   // Not advertised before these (rule S5).

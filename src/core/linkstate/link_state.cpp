@@ -71,8 +71,12 @@ void LinkState::receive(ByteView datagram, const Endpoint& sender, Instant now,
 }
 
 void LinkState::receive_pulse(ByteView datagram, const Endpoint& sender, Instant arrived, Instant now) {
-  if (const auto header = read_header(datagram); header && header->kind == DatagramKind::kHello)
+  const auto header = read_header(datagram);
+  if (header && header->kind == DatagramKind::kHello)
     return context_.shell.report(DatagramRejected{Rejection::kMalformed, sender, header->version});
+  // Until the workers have their sockets, this one also gets what neighbours send to the last life's.
+  if (header && (is_data(header->kind) || is_report(header->kind)))
+    return context_.shell.report(DatagramRejected{Rejection::kStaleSession, sender, header->version});
   context_.pulse_arrived = std::min(arrived, now);
   receive(datagram, sender, now);
 }
@@ -294,6 +298,11 @@ void LinkState::apply_port_settings(Instant now) {
 }
 
 // One advertisement withdraws every link, so that the neighbours' own need wake nobody.
+void LinkState::announce_stop(Duration longest_wait) {
+  context_.stops_within = longest_wait;
+  for (const auto& [number, port] : ports_) port->tell_status();
+}
+
 void LinkState::leave(Instant now) {
   context_.settings.drained = false;  // Then the next life's first advertisement is no news either.
   originator_.describe_groups(

@@ -44,6 +44,7 @@ class LinkState {
   const GroupStates& group_states() const { return originator_.group_states(); }
   void set_group_states(const GroupStates& states) { originator_.describe_groups(states); }
   void retire(RouterId router);
+  void announce_stop(Duration longest_wait);
   void leave(Instant now);
   // False alarms are common, so a silence must last this much longer before it is flooded.
   void hesitate(Duration wait) { context_.hesitation = wait; }

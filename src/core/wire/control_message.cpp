@@ -5,7 +5,15 @@
 namespace plantain {
 namespace {
 
-enum class ItemType : std::uint8_t { kAdvert = 1, kSummary = 2, kRun = 3, kPiece = 4, kLinkSummary = 5 };
+enum class ItemType : std::uint8_t {
+  kAdvert = 1,
+  kSummary = 2,
+  kRun = 3,
+  kPiece = 4,
+  kLinkSummary = 5,
+  kStopping = 6,
+  kHadDrained = 7
+};
 
 constexpr std::size_t kMostPieces = (kMaxAdvertSize + kPieceSize - 1) / kPieceSize;
 
@@ -93,6 +101,11 @@ void append_status(Bytes& out, const Status& status) {
                              (status.same_wiring ? 8 : 0) | (status.drained ? 16 : 0) | status.lateness << 5;
   append(out, flags, status.link_status, status.acknowledged, status.acknowledged_bits,
          status.database_digest);
+  if (status.stops_within_ms != 0) {
+    begin_item(out, ItemType::kStopping, sizeof status.stops_within_ms);
+    append(out, status.stops_within_ms);
+  }
+  if (status.receiver_had_drained) begin_item(out, ItemType::kHadDrained, 0);
 }
 
 void append_summary(Bytes& out, const Summary& summary) {
@@ -148,6 +161,8 @@ std::optional<ControlMessage> decode_control_message(ByteView body) {
       if (parts == 0 || parts_in_runs > kMostPartsInRuns || !extend(message, last, parts))
         return std::nullopt;
     }
+    if (type == ItemType::kStopping) message.status.stops_within_ms = ByteReader(item).read<std::uint16_t>();
+    message.status.receiver_had_drained |= type == ItemType::kHadDrained;
     last = type;
   }
   if (!reader.ok()) return std::nullopt;

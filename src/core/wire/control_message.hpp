@@ -35,6 +35,10 @@ struct Status {
   std::uint64_t acknowledged_bits = 0;
   std::uint64_t database_digest = 0;
 
+  // These two are seldom set, and travel as items.
+  std::uint16_t stops_within_ms = 0;  // Of when it first said so. Zero if it is not stopping.
+  bool receiver_had_drained = false;  // Its port, in their last session.
+
   bool operator==(const Status&) const = default;
   bool acknowledges(std::uint64_t counter) const {
     return counter <= acknowledged && acknowledged - counter < 64 &&

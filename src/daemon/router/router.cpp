@@ -177,6 +177,10 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
     change_settings(with_drains(settings(), *drains));
     forget_lifted_drains();
   }
+  if (state_.is_unread() && last_drained_ != plane_.ports_last_drained()) {
+    last_drained_ = plane_.ports_last_drained();
+    change_settings(settings());
+  }
   plane_.advance(now_);
   data_.note_digest(plane_.database_digest());
   sockets_.flush();
@@ -300,7 +304,7 @@ void Router::begin_stopping() {
     return;
   }
   spdlog::info("draining before stopping");
-  stop_.emplace(settings().timers, now_);
+  plane_.announce_stop(stop_.emplace(settings().timers, now_).longest_wait());
   publish(plane_.table());
   change_settings(settings());
 }
@@ -337,6 +341,9 @@ RouterSettings Router::with_presumed_drains(RouterSettings settings) {
   unpresumed_ = state_.is_unread() ? std::optional(settings) : std::nullopt;
   settings.drained |= state_.is_unknown(Drain::kRouter);
   settings.prefixes_drained |= state_.is_unknown(Drain::kPrefixes);
+  for (PortSettings& port : settings.ports)
+    port.drained |=
+        state_.is_unknown(drain_of(port.number)) && std::ranges::count(last_drained_, port.number) != 0;
   return settings;
 }
 

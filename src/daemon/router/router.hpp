@@ -126,6 +126,7 @@ class Router final : private ControlShell {
   Prober prober_{data_};
   StateFolder& state_;
   std::optional<RouterSettings> unpresumed_;
+  std::vector<PortNumber> last_drained_;  // By the neighbours' word, while the disk does not answer.
   Recorder recorder_;
   StandbyWatch standby_{data_};
   PolicyLog policy_log_;

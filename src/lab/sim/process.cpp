@@ -79,6 +79,7 @@ void Process::run_control() {
 void Process::handle_signals(Instant now) {
   if (std::exchange(stop_signalled_, false) && !stop_) {
     stop_.emplace(control_->settings().timers, fabric_.now());
+    control_->announce_stop(stop_->longest_wait());
     reload_signalled_ = true;
   }
   if (std::exchange(reload_signalled_, false)) {

@@ -1,6 +1,7 @@
 """A restart keeps the device and the memory of deliveries, and other routers hold its packets meanwhile."""
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -11,7 +12,6 @@ import pytest
 
 from circuits import Circuit
 from customers import Customer, ip_packet
-from known_issues import Owed, known_issue
 from marked_traffic import Wire
 from raw_packets import UDP, Ends
 from routers import wait_for
@@ -32,7 +32,7 @@ def keeper_of(router):
     def find():
         pid = router.process.pid
         for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
-            if Path(f"/proc/{child}/cmdline").read_bytes() == b"plantain-keep\0":
+            if Path(f"/proc/{child}/comm").read_text() == "plantain-keep\n" and not has_ended(child):
                 return int(child)
 
     return wait_for(find, "the keeper")
@@ -270,18 +270,40 @@ def test_a_restarted_owner_serves_an_asymmetric_source_and_its_own_customers_at_
 
 
 @pytest.mark.root
-@known_issue("a frozen keeper holds the device, so the next life cannot open it")
-def test_a_router_starts_though_its_keeper_is_frozen(network):
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_a_router_starts_though_its_keeper_is_frozen(network, end):
     line = Line(network)
+    (near, far, ends), _ = line.ways()
     keeper = keeper_of(line.edge)
     os.kill(keeper, signal.SIGSTOP)
     try:
-        line.edge.stop()
+        getattr(line.edge, end)()
         line.start_edge()
-    except AssertionError as error:
-        if f"{line.edge.name} exited" not in str(error):
-            raise
-        line.edge.kill()
-        raise Owed(line.edge.log().splitlines()[-1]) from error
+        assert has_ended(keeper)
     finally:
-        os.kill(keeper, signal.SIGKILL)
+        if not has_ended(keeper):
+            os.kill(keeper, signal.SIGKILL)
+    wait_for(lambda: near.send([numbered(ends, 1)]) or numbers_in(far.receive()), "a way")
+    assert keeper_of(line.edge) != keeper
+
+
+def test_data_for_the_last_life_is_not_called_malformed(network):
+    """It comes before the workers have their sockets. The frozen keeper makes that time long enough."""
+    a, _ = network.build("ab")
+    a.start()
+    keeper = keeper_of(a)
+    os.kill(keeper, signal.SIGSTOP)
+    address, port = a.config["listen"].rsplit(":", 1)
+    try:
+        a.kill()
+        with socket.socket(type=socket.SOCK_DGRAM) as neighbor:
+            def send(number):
+                kind = [32, 64][number % 2]  # A report, and data.
+                if number < 20 or number % 100 < 2:
+                    neighbor.sendto(bytes([2, kind, 1, 1]) + bytes(60), (address, int(port) + 2))
+            send_during(a.start, send)
+    finally:
+        if not has_ended(keeper):
+            os.kill(keeper, signal.SIGKILL)
+    a.stop()
+    assert "malformed" not in a.log()

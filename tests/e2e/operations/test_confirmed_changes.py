@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from known_issues import expect_owed, known_issue
 from routers import wait_for
 from slow_disk import slow_disk
 
@@ -75,18 +74,22 @@ def test_a_drained_router_starts_drained_though_its_disk_hangs(drained):
     assert drained.ask("status")["drained"]
 
 
-@known_issue("nothing but the disk tells which of its ports was drained")
-def test_a_router_whose_disk_hangs_keeps_its_own_traffic_off_a_drained_port(network):
+@pytest.mark.parametrize("is_on_disk", [True, False])
+def test_a_router_whose_disk_hangs_keeps_its_own_traffic_off_a_drained_port(network, is_on_disk):
     a, b, c = network.build("ab ac bc")
-    for router in b, c:
-        router.start()
-    a.state.mkdir()
-    (a.state / "drained-port-1").touch()
+    network.start()
+    a.run("drain", "--port", 1)
+    a.kill()
+    if not is_on_disk:
+        (a.state / "drained-port-1").unlink()
     with slow_disk(a, 600, a.state):
         network.converge()
-        at_start = a.route_to(b)
-    wait_for(lambda: a.route_to(b) == ["a", "c"], "the drain to come back with the disk")
-    expect_owed(at_start, ["a", "c"], known=["a"])
+        assert a.route_to(b) == ["a", "c"]
+        a.reload()
+        assert a.route_to(b) == ["a", "c"] and a.route_to(c) == ["a"]
+    wait_for(lambda: not a.ask("status")["drained"], "the disk to answer")
+    wait_for(lambda: a.route_to(b) == (["a", "c"] if is_on_disk else ["a"]), "the disk to decide")
+    assert a.port(1)["drained"] == is_on_disk
 
 
 def test_a_router_whose_disk_hangs_is_the_last_resort_until_the_disk_answers(network):
