@@ -69,3 +69,8 @@ The longest pause, as a table grew, was 22 ms against 5 to 10; one run of each h
 - Each worker holds 8 MiB, which is 100 ms of 670 Mbit/s, and the device 2,000 frames, which must last for the old life's 50 ms and the start. A busier edge loses the rest, silently.
 - The access port's socket is not kept. Routers of 0.10.0 hold nothing, and still answer "unreachable".
 - A router that has stopped for good is never called unreachable, since nobody can tell it from a slow restart.
+
+## Under the packaged unit
+
+`tests/system/service` now restarts the booted service amid 800 pings from its own host. All were answered, and the device kept its index, both at `systemctl restart` and at a kill of the router alone (one run each).
+Its check that a killed service's routes are flushed was stale, since routes now outlast a crash on purpose, and is gone.
