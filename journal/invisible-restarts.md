@@ -74,3 +74,4 @@ The longest pause, as a table grew, was 22 ms against 5 to 10; one run of each h
 
 `tests/system/service` now restarts the booted service amid 800 pings from its own host. All were answered, and the device kept its index, both at `systemctl restart` and at a kill of the router alone (one run each).
 Its check that a killed service's routes are flushed was stale, since routes now outlast a crash on purpose, and is gone.
+With `KillMode=control-group` the new check fails.
