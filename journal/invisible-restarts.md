@@ -64,3 +64,8 @@ The longest pause, as a table grew, was 22 ms against 5 to 10; one run of each h
 - Each worker holds 8 MiB, which is 100 ms of 670 Mbit/s, and the device 2,000 frames, which must last for the old life's 50 ms and the start. A busier edge loses the rest, silently.
 - The access port's socket is not kept. Routers of 0.10.0 hold nothing, and still answer "unreachable".
 - A router that has stopped for good is never called unreachable, since nobody can tell it from a slow restart.
+
+## A queue that was dropped as `no_prefix`
+
+On a busy host, the test of a planned restart lost the whole queue of the device, 131 packets. The new life's wait ends once it reaches its neighbours, and their prefixes enter its table a slice later.
+A worker that read the queue between the two found no owner, and so neither held the packets nor spared their senders an ICMP error. An address that a newcomer may own now counts as `restarting`, and waits.

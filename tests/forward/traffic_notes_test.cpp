@@ -67,5 +67,28 @@ TEST(NoEgress, APartitionAWithdrawalAndARestartHaveReasonsOfTheirOwn) {
   EXPECT_EQ(reason([](Owners all) { all.start.is_waiting = true; }), kRestarting);
 }
 
+// A router that has restarted reaches its neighbours a moment before their prefixes are in its table.
+TEST(NoEgress, AnAddressThatANewcomerMayOwnIsWaitedFor) {
+  constexpr RouterId kSelf{1};
+  const IpAddress destination = flow_between(1, 3).destination;
+  const auto beside_newcomer = [&](std::shared_ptr<const Aggregates> aggregates) {
+    PrefixOwners owners;
+    owners.newcomers = {{RouterId{3}, std::move(aggregates)}};
+    const PrefixTable prefixes(std::vector<OwnedPrefix>{}, kSelf);
+    return ForwardingTable{.self = kSelf,
+                           .routes = std::make_shared<RouteTable>(),
+                           .prefixes = std::make_shared<PrefixTable>(prefixes.with_owners(owners))};
+  };
+  const auto only = [](const char* range) {
+    auto aggregates = std::make_shared<Aggregates>();
+    aggregates->add(prefix(range));
+    return aggregates;
+  };
+  EXPECT_EQ(why_no_egress(beside_newcomer(nullptr), destination), PacketDrop::kRestarting);
+  EXPECT_TRUE(is_egress_coming(beside_newcomer(nullptr), destination));
+  EXPECT_EQ(why_no_egress(beside_newcomer(only("10.3.0.0/16")), destination), PacketDrop::kRestarting);
+  EXPECT_EQ(why_no_egress(beside_newcomer(only("10.4.0.0/16")), destination), PacketDrop::kNoPrefix);
+}
+
 }  // namespace
 }  // namespace plantain

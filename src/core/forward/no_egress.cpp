@@ -1,5 +1,7 @@
 #include "core/forward/no_egress.hpp"
 
+#include <algorithm>
+
 #include "core/forward/exit_table.hpp"
 #include "core/forward/prefix_table.hpp"
 
@@ -21,7 +23,12 @@ PacketDrop why_no_egress(const ForwardingTable& table, const IpAddress& destinat
   const PrefixOwners& owners = table.prefixes->owners();
   if (owners.start.is_waiting) return PacketDrop::kRestarting;
   const RouterId owner = intended_egress(*table.prefixes, destination);
-  if (owner == RouterId::kNone) return PacketDrop::kNoPrefix;
+  if (owner == RouterId::kNone) {
+    const bool may_be_owned = std::ranges::any_of(owners.newcomers, [&](const auto& newcomer) {
+      return !newcomer.aggregates || newcomer.aggregates->find(destination) != nullptr;
+    });
+    return may_be_owned ? PacketDrop::kRestarting : PacketDrop::kNoPrefix;
+  }
   const PrefixOwners::Standing& standing = owners.standing_of(owner);
   if (owner != table.self && !reaches(*table.routes, owner)) {
     const bool is_restarting = standing.is_expected || owners.stopped.contains(owner);
