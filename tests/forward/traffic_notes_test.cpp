@@ -85,7 +85,7 @@ TEST(NoEgress, AnAddressThatANewcomerMayOwnIsWaitedFor) {
     return aggregates;
   };
   EXPECT_EQ(why_no_egress(beside_newcomer(nullptr), destination), PacketDrop::kRestarting);
-  EXPECT_TRUE(is_egress_coming(beside_newcomer(nullptr), destination));
+  EXPECT_TRUE(is_egress_coming(beside_newcomer(nullptr), destination, RouterId::kNone));
   EXPECT_EQ(why_no_egress(beside_newcomer(only("10.3.0.0/16")), destination), PacketDrop::kRestarting);
   EXPECT_EQ(why_no_egress(beside_newcomer(only("10.4.0.0/16")), destination), PacketDrop::kNoPrefix);
 }
