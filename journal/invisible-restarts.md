@@ -75,3 +75,8 @@ The longest pause, as a table grew, was 22 ms against 5 to 10; one run of each h
 `tests/system/service` now restarts the booted service amid 800 pings from its own host. All were answered, and the device kept its index, both at `systemctl restart` and at a kill of the router alone (one run each).
 Its check that a killed service's routes are flushed was stale, since routes now outlast a crash on purpose, and is gone.
 With `KillMode=control-group` the new check fails.
+
+## A queue that was dropped as `no_prefix`
+
+On a busy host, the test of a planned restart lost the whole queue of the device, 131 packets. The new life's wait ends once it reaches its neighbours, and their prefixes enter its table a slice later.
+A worker that read the queue between the two found no owner, and so neither held the packets nor spared their senders an ICMP error. An address that a newcomer may own now counts as `restarting`, and waits.
