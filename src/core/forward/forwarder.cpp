@@ -11,6 +11,7 @@
 #include "core/forward/fragment_order.hpp"
 #include "core/forward/held_packets.hpp"
 #include "core/forward/ip_packet.hpp"
+#include "core/forward/lane_choice.hpp"
 #include "core/forward/next_hop.hpp"
 #include "core/forward/no_egress.hpp"
 #include "core/forward/path_following.hpp"
@@ -154,9 +155,9 @@ class Forwarder::Engine {
       if (old_routes[router].port == port && present != port && present != PortNumber::kNone) return false;
     }
     // A route may also have left by an earlier table, before the link was known to have failed.
-    DataLink* const link = links_.at(port);
-    return link == nullptr || !link->has_queued_for([&](RouterId egress) {
-      return reaches(routes, egress) && routes[raw(egress)].port != port;
+    return std::ranges::none_of(links_.lanes_of(port), [&](DataLink* lane) {
+      return lane->has_queued_for(
+          [&](RouterId egress) { return reaches(routes, egress) && routes[raw(egress)].port != port; });
     });
   }
 
@@ -525,13 +526,14 @@ class Forwarder::Engine {
     if (is_bundled(decision.port)) [[unlikely]]
       std::tie(decision.port, in_trail) = take_bundle(record, decision.port);
     const std::uint8_t tos = is_customers ? tos_of(record.payload) : 0;
+    DataLink* link = nullptr;
     ClassQueue* queue = nullptr;
     if (record.header.waited == RecordHeader::kWaitedTooLong) {
       decision = {.drop = PacketDrop::kTooLate};
     } else if (decision.port != PortNumber::kNone) {
-      DataLink& link = *links_.at(decision.port);
-      queue = is_customers && may_be_fragment(record.payload) ? queue_for_fragment(link, record, tos)
-                                                              : link.queue_for(record, tos);
+      link = lane_for(record, decision.port);
+      queue = is_customers && may_be_fragment(record.payload) ? queue_for_fragment(*link, record, tos)
+                                                              : link->queue_for(record, tos);
       if (is_short_of_memory_ && is_customers && queue != nullptr &&
           queue->stream.datagrams_kept() > kFewDatagrams)
         queue = nullptr;
@@ -550,10 +552,14 @@ class Forwarder::Engine {
     }
     if (!account_for(record, arrival, decision)) return;
     counters_.passed_on.add(is_customers && arrival.port != PortNumber::kNone);
-    DataLink* const link = links_.at(decision.port);
     if (queue->stream.has_strands())
       return send_by_strand(record, {link, queue, {table_.self, in_trail}, {}, tos});
     link->send(*queue, record, {table_.self, in_trail}, tos);
+  }
+
+  DataLink* lane_for(const Record& record, PortNumber port) const {
+    const std::span<DataLink* const> lanes = links_.lanes_of(port);
+    return lanes[lanes.size() == 1 ? 0 : choose_lane(record.payload, table_.self, lanes.size())];
   }
 
   [[gnu::noinline]] void send_by_strand(Record record, StrandSorter::Order order) {
@@ -614,9 +620,9 @@ class Forwarder::Engine {
   // Rule L10. What holds a packet that is not ECN-capable left as Not-ECT, so its mark is the underlay's
   // fault.
   [[gnu::noinline]] std::uint8_t flags_for_signal(RecordKind kind, ByteView payload, Crossing crossing) {
-    DataLink* link = links_.at(crossing.port);
-    if (link != nullptr && (kind != RecordKind::kIpPacket || (tos_of(payload) & kEcnBits) == 0))
-      link->note_forged_mark();
+    if (kind != RecordKind::kIpPacket || (tos_of(payload) & kEcnBits) == 0) {
+      for (DataLink* lane : links_.lanes_of(crossing.port)) lane->note_forged_mark();
+    }
     return (crossing.is_congested ? RecordHeader::kCongested : 0) |
            (crossing.is_ect1 ? RecordHeader::kMetEct1 : 0);
   }
@@ -776,14 +782,17 @@ std::uint64_t Forwarder::packets_shed() const { return engine_->links().packets_
 Instant Forwarder::last_paced() const { return engine_->links().last_paced(); }
 
 void Forwarder::check_link(PortNumber port) {
-  if (DataLink* link = engine_->links().at(port)) link->check();
+  for (DataLink* lane : engine_->links().lanes_of(port)) lane->check();
 }
 
 void Forwarder::limit_segment_size(PortNumber port, std::size_t size) {
-  if (DataLink* link = engine_->links().at(port)) link->limit_datagram_size(size);
+  for (DataLink* lane : engine_->links().lanes_of(port)) lane->limit_datagram_size(size);
 }
 
 const ForwardCounters& Forwarder::counters() const { return engine_->counters(); }
 const LinkFigures* Forwarder::link_figures(PortNumber port) const { return engine_->links().figures(port); }
+void Forwarder::add_link_figures_to(LinkFigures& total, PortNumber port) const {
+  engine_->links().add_figures_to(total, port);
+}
 
 }  // namespace plantain

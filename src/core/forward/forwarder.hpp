@@ -118,8 +118,10 @@ class Forwarder {
   Instant last_paced() const;
 
   const ForwardCounters& counters() const;
-  // Null if the port never had a session.
+  // Of the port's first lane. Null if it never had a session.
   const LinkFigures* link_figures(PortNumber port) const;
+  // Of all its lanes.
+  void add_link_figures_to(LinkFigures& total, PortNumber port) const;
 
  private:
   class Engine;

@@ -23,14 +23,6 @@ constexpr int kMostProbesAtOnce = 256;
 // That go over the link ahead of a testimony. One lost datagram must prove nothing.
 constexpr int kSignsOfLife = 2;
 
-// Both ends begin at the same lane, so that acknowledgements can ride on returning data, and a hub's
-// neighbours begin at different ones, so that they spread over its workers.
-unsigned own_lane(const LinkContext& context, RouterId neighbor) {
-  unsigned lane = (raw(context.self) + raw(neighbor)) % kLanes;
-  while (!context.settings.owns(lane)) lane = (lane + 1) % kLanes;
-  return lane;
-}
-
 bool has_sound_place(ByteView body, std::uint64_t counter) {
   if (body.size() < sizeof(DataPrefix)) return false;
   const StreamPlace place = place_in(body);
@@ -61,18 +53,18 @@ Instant DataLink::Lane::report_due() const {
   return due;
 }
 
-DataLink::DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& figures)
+DataLink::DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& figures, SendingLane lane)
     : context_(context),
+      own_lane_(lane),
       figures_(figures),
       monitor_(*terms.session),
-      queues_(context, *terms.session),
-      budget_(*terms.session, context.settings.workers, context.now),
+      queues_(context, *terms.session, lane.index),
+      budget_(*terms.session, lane.count, context.now),
       bytes_at_review_(figures.events(LinkEvent::kBytesSent)),
       last_review_(context.now),
-      health_(
-          {terms.session->port, terms.session->epoch, context.settings.worker, context.settings.workers}) {
+      health_({terms.session->port, terms.session->epoch, lane.index, lane.count}) {
   set_terms(terms);
-  lane_of(own_lane(context, session_->neighbor));
+  lane_of(lane.number);
 }
 
 void DataLink::set_terms(const LinkTerms& terms) {
@@ -652,7 +644,7 @@ TrafficClass DataLink::class_of_probes() const {
 // Rule B6. It passes the pace, which is what is in question, and counts as no load.
 Instant DataLink::probe() {
   const Instant now = context_.now;
-  if (context_.settings.worker != 0 || probe_.due() == kNever || monitor_.is_quiet(now) ||
+  if (own_lane_.index != 0 || probe_.due() == kNever || monitor_.is_quiet(now) ||
       now < context_.overloaded_until)
     return kNever;
   Lane& lane = *lanes_[0];
@@ -792,8 +784,8 @@ void DataLink::report_buffers(std::size_t bytes) {
 // All of a worker's links are reviewed together, which costs one wake-up. Routers and workers take turns, or
 // their polls would overflow a short queue together.
 Instant DataLink::next_turn(Duration interval) const {
-  const Duration phase = interval * (raw(context_.self) * 37 % 101) / 101 +
-                         interval * context_.settings.worker / context_.settings.workers;
+  const Duration phase =
+      interval * (raw(context_.self) * 37 % 101) / 101 + interval * own_lane_.index / own_lane_.count;
   return context_.now + interval - (context_.now.time_since_epoch() + phase) % interval;
 }
 
@@ -801,7 +793,7 @@ void DataLink::review() {
   const Instant now = context_.now;
   next_review_ = next_turn(kReviewInterval);
   ++reviews_;
-  monitor_.review(context_.settings.workers, now);
+  monitor_.review(own_lane_.count, now);
   queues_.review(monitor_.silence.is_strained(now) ? budget_.rate() : kUnpaced,
                  figures_.events(LinkEvent::kRepairs));
   const double learnt_rate = monitor_.rate->rate();
@@ -847,12 +839,12 @@ void DataLink::review() {
     }
     // Transfers in a lighter class are meant to make do with what they get.
     const bool is_owed_more = queue.traffic_class == TrafficClass::kLowerEffort
-                                  ? !heeds_own_pace(queue, context_.settings.workers)
+                                  ? !heeds_own_pace(queue, own_lane_.count)
                                   : queue.traffic_class != TrafficClass::kDefault;
     if (queue.own_pace != kUnpaced && is_owed_more && !monitor_.is_quiet(now))
       paced_apart += queue.stream.queued_bytes();
   });
-  if (const TrafficClass probed = probed_class_.which; context_.settings.worker == 0 &&
+  if (const TrafficClass probed = probed_class_.which; own_lane_.index == 0 &&
                                                        probed != TrafficClass::kLowerEffort &&
                                                        monitor_.rate->squeezed[raw(probed)].is_stale(now)) {
     monitor_.rate->squeezed[raw(probed)].forget();

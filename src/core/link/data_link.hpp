@@ -1,5 +1,5 @@
-// One worker's end of one session. It sends data on a lane of its own, and answers on every lane that it
-// owns. The streams keep the datagrams, the queues pace them and the monitor judges; this class joins them to
+// One lane's end of one session. It sends data on that lane, and answers on every lane that it is given.
+// The streams keep the datagrams, the queues pace them and the monitor judges; this class joins them to
 // the wire.
 #pragma once
 
@@ -19,8 +19,8 @@ namespace plantain {
 
 class DataLink {
  public:
-  // `terms` has a session. `figures` is the port's, and outlives this.
-  DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& figures);
+  // `terms` has a session. `figures` outlives this.
+  DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& figures, SendingLane lane);
   ~DataLink() { report_buffers(0); }
 
   // The session must keep its epoch.
@@ -87,6 +87,7 @@ class DataLink {
   std::size_t take_incomplete() { return std::exchange(incomplete_, 0); }
 
   const LinkSession& session() const { return *session_; }
+  unsigned lane() const { return own_lane_.number; }
   const LinkKeys& keys() const { return keys_; }
 
  private:
@@ -160,6 +161,7 @@ class DataLink {
   void report_buffers(std::size_t bytes);
 
   LinkContext& context_;
+  SendingLane own_lane_;
   LinkFigures& figures_;
   std::shared_ptr<const LinkSession> session_;
   LinkKeys keys_;

@@ -6,6 +6,21 @@ namespace {
 // Later than a worker on a crowded host is by design.
 constexpr Duration kOwnStall = 12ms;
 
+std::vector<SendingLane> lanes_to_send_on(const LinkContext& context, const LinkSession& session) {
+  const LinkSettings& settings = context.settings;
+  const AgreedLanes agreed = session.lanes;
+  std::vector<SendingLane> lanes;
+  for (unsigned index = 0; index < agreed.count; ++index) {
+    if (settings.owns(agreed.first + index)) lanes.push_back({agreed.first + index, index, agreed.count});
+  }
+  PLANTAIN_INVARIANT(lanes.empty() == (agreed.count == 0));
+  if (!lanes.empty()) return lanes;
+  // Both ends begin at the same lane, so that acknowledgements can ride on returning data.
+  unsigned lane = (raw(context.self) + raw(session.neighbor)) % kLanes;
+  while (!settings.owns(lane)) lane = (lane + 1) % kLanes;
+  return {{lane, settings.worker, settings.workers}};
+}
+
 }  // namespace
 
 Links::Links(const LinkSettings& settings, LinkShell& shell, CounterSet<DatagramDrop>& drops,
@@ -22,35 +37,49 @@ void Links::install(RouterId self, const PortTable& ports) {
 }
 
 void Links::install_port(std::size_t port, const LinkTerms& terms) {
-  DataLink*& link = by_port_[port];
-  if (link != nullptr && (!terms.session || terms.session->epoch != link->session().epoch)) {
-    std::exchange(link, nullptr)->retire();
+  auto& lanes = by_port_[port];
+  if (!lanes.empty() && (!terms.session || terms.session->epoch != lanes.front()->session().epoch)) {
+    for (DataLink* lane : lanes) lane->retire();
+    lanes.clear();
   }
-  if (link != nullptr) {
-    link->set_terms(terms);
-  } else if (terms.session && terms.session->epoch > last_epochs_[port]) {
+  for (DataLink* lane : lanes) lane->set_terms(terms);
+  if (terms.session && terms.session->epoch > last_epochs_[port]) {
     last_epochs_[port] = terms.session->epoch;
-    if (figures_[port] == nullptr) figures_[port] = &figures_store_.emplace_back();
-    link = links_.emplace_back(std::make_unique<DataLink>(context_, terms, *figures_[port])).get();
+    std::atomic<LaneFigures*>* place = &figures_[port];
+    for (const SendingLane lane : lanes_to_send_on(context_, *terms.session)) {
+      if (*place == nullptr) *place = &figures_store_.emplace_back();
+      LaneFigures& figures = **place;
+      lanes.push_back(links_.emplace_back(std::make_unique<DataLink>(context_, terms, figures, lane)).get());
+      place = &figures.next;
+    }
   }
-  next_routers_[port] = link != nullptr && terms.can_send ? terms.session->neighbor : RouterId::kNone;
+  next_routers_[port] = !lanes.empty() && terms.can_send ? terms.session->neighbor : RouterId::kNone;
 }
 
 void Links::note_new_routes(absl::FunctionRef<bool(PortNumber)> is_avoided) {
-  for (DataLink* link : by_port_) {
-    if (link != nullptr) link->note_new_routes(is_avoided(link->session().port));
+  for (const auto& lanes : by_port_) {
+    const bool avoids = !lanes.empty() && is_avoided(lanes.front()->session().port);
+    for (DataLink* lane : lanes) lane->note_new_routes(avoids);
   }
 }
 
+void Links::add_figures_to(LinkFigures& total, PortNumber port) const {
+  for (const LaneFigures* lane = figures_[raw(port)]; lane != nullptr; lane = lane->next) total.add(*lane);
+}
+
+// A lane that none sends on is always the first one's, or two would number their reports on it alike.
 DataLink* Links::find(const DatagramHeader& header) const {
-  const auto is_named = [&](const DataLink* link) {
-    return link->session().local_session == header.to_session && link->session().port == header.to_port;
+  const auto find_in = [&](const auto& links) {
+    DataLink* found = nullptr;
+    for (const auto& link : links) {
+      const LinkSession& session = link->session();
+      if (session.local_session != header.to_session || session.port != header.to_port) continue;
+      if (found == nullptr || link->lane() == lane_in(header.kind)) found = std::to_address(link);
+    }
+    return found;
   };
-  if (DataLink* link = at(header.to_port); link != nullptr && is_named(link)) return link;
-  for (const auto& link : links_) {
-    if (is_named(link.get())) return link.get();
-  }
-  return nullptr;
+  DataLink* const present = find_in(lanes_of(header.to_port));
+  return present != nullptr ? present : find_in(links_);
 }
 
 DataLink::Admission Links::admit(ByteView datagram, bool is_detoured, bool may_be_data) {

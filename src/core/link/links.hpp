@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/container/small_vector.hpp>
 #include <deque>
 
 #include "core/link/data_link.hpp"
@@ -32,8 +33,17 @@ class Links {
 
   void install(RouterId self, const PortTable& ports);
   const NextRouters& next_routers() const { return next_routers_; }
-  // Null without a session. A port that has a next router has a link.
-  DataLink* at(PortNumber port) const { return raw(port) < by_port_.size() ? by_port_[raw(port)] : nullptr; }
+  // None without a session, and several if the neighbour has more workers. A port that has a next router
+  // has one.
+  std::span<DataLink* const> lanes_of(PortNumber port) const {
+    if (raw(port) >= by_port_.size()) return {};
+    return {by_port_[raw(port)].data(), by_port_[raw(port)].size()};
+  }
+  // The first of those, or null.
+  DataLink* at(PortNumber port) const {
+    const std::span<DataLink* const> lanes = lanes_of(port);
+    return lanes.empty() ? nullptr : lanes.front();
+  }
   void note_new_routes(absl::FunctionRef<bool(PortNumber)> is_avoided);
 
   // Calls handle(bytes, crossing) for each record that this datagram completes. How long it `waited` in this
@@ -67,12 +77,17 @@ class Links {
   std::vector<ReturnedRecord> take_returned() { return std::exchange(context_.returned, {}); }
   std::vector<DetouredReport> take_detoured() { return std::exchange(context_.detoured, {}); }
 
-  // For any thread. Null if the port never had a session.
+  // Both are for any thread. The first lane's, or null if the port never had a session.
   const LinkFigures* figures(PortNumber port) const {
     return figures_[raw(port)].load(std::memory_order_acquire);
   }
+  void add_figures_to(LinkFigures& total, PortNumber port) const;
 
  private:
+  struct LaneFigures : LinkFigures {
+    std::atomic<LaneFigures*> next = nullptr;
+  };
+
   DataLink::Admission admit(ByteView datagram, bool is_detoured, bool may_be_data);
   DataLink* find(const DatagramHeader& header) const;
   void install_port(std::size_t port, const LinkTerms& terms);
@@ -82,15 +97,15 @@ class Links {
   Counter& incomplete_;
   Counter& malformed_;
 
-  std::deque<LinkFigures> figures_store_;  // Outlives the links.
+  std::deque<LaneFigures> figures_store_;  // Outlives the links.
   NextRouters next_routers_{};
-  std::vector<DataLink*> by_port_;
+  std::vector<boost::container::small_vector<DataLink*, 1>> by_port_;
   std::vector<std::uint64_t>
       last_epochs_;  // By port. No session is taken up twice, or counters would repeat.
   std::vector<std::unique_ptr<DataLink>> links_;  // The retired ones too.
   Instant due_ = kNever;
 
-  std::array<std::atomic<LinkFigures*>, kPortSlots> figures_{};
+  std::array<std::atomic<LaneFigures*>, kPortSlots> figures_{};
 };
 
 }  // namespace plantain

@@ -94,7 +94,9 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
       .outlet = settings().outlet,
       .datagram_capacity = datagram_capacity(std::min(settings().mtu, hello.mtu), sender.address.family),
       .capabilities = shared_capabilities(outcome.local, hello.sender),
-      .is_roaming_end = hello.sender.wants_locators};
+      .is_roaming_end = hello.sender.wants_locators,
+      .lanes = agree_lanes(outcome.local.router, outcome.local.workers, hello.sender.router,
+                           hello.sender.workers)};
   session_ = std::make_unique<Session>(
       Session{SecureChannel(std::move(link), outcome.local, hello.sender, keys_),
               KeyAgreement(outcome.local, hello.sender, keys_, context_.shell),

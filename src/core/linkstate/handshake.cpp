@@ -23,14 +23,17 @@ void Handshake::draw_nonce() {
 }
 
 Hello Handshake::make(HelloStage stage, const Hello& echoed, Instant now) const {
-  return {.stage = stage,
-          .sender = {router_.id, port_.number, unused_nonce_, kCapabilities, port_.encrypt, port_.roams},
-          .to_port = port_.neighbor_port,
-          .echoed_nonce = echoed.sender.nonce,
-          .mtu = port_.mtu,
-          .stamp = stamp_of(now),
-          .echoed_stamp = echoed.stamp,
-          .sent_to = port_.goes_by_address() ? std::optional(port_.neighbor_address.address) : std::nullopt};
+  // Through a NAT all lanes share a port, and Linux would join the datagrams of one worker's.
+  const std::uint8_t workers = port_.roams ? 0 : shell_.workers();
+  return {
+      .stage = stage,
+      .sender = {router_.id, port_.number, unused_nonce_, kCapabilities, port_.encrypt, port_.roams, workers},
+      .to_port = port_.neighbor_port,
+      .echoed_nonce = echoed.sender.nonce,
+      .mtu = port_.mtu,
+      .stamp = stamp_of(now),
+      .echoed_stamp = echoed.stamp,
+      .sent_to = port_.goes_by_address() ? std::optional(port_.neighbor_address.address) : std::nullopt};
 }
 
 Hello Handshake::reply_to(const Hello& hello, HelloStage stage, Instant now) {

@@ -37,6 +37,8 @@ class LinkStateShell {
   virtual Advert copy_to_keep(const Advert& advert) { return advert; }
   // Whether the process could take so many more bytes (rule F15).
   virtual bool has_room_for_prefixes(std::size_t /*bytes*/) { return true; }
+  // For hellos to state. With 0, links agree on no lanes (rule L15).
+  virtual unsigned workers() const { return 0; }
   // How late the workers answer for want of CPU (rule L9).
   virtual Duration workers_lateness() const { return {}; }
   // Whether send() takes Channel::kData (rule F14).

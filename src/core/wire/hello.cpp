@@ -22,6 +22,7 @@ constexpr std::uint8_t kDigestFollows = 4;
 constexpr std::uint8_t kPublicKeyFollows = 8;
 constexpr std::uint8_t kIpv4AddressFollows = 16;
 constexpr std::uint8_t kIpv6AddressFollows = 32;
+constexpr std::uint8_t kWorkersFollow = 64;
 constexpr std::uint8_t kWasLongDown = 128;
 
 std::uint8_t flag_of(IpFamily family) {
@@ -52,11 +53,12 @@ Bytes encode_hello(const Hello& hello, const SharedKey& key) {
       (hello.sender.demands_encryption ? kDemandsEncryption : 0) |
       (hello.sender.wants_locators ? kWantsLocators : 0) | (hello.database_digest != 0 ? kDigestFollows : 0) |
       (hello.public_key ? kPublicKeyFollows : 0) | (hello.sent_to ? flag_of(hello.sent_to->family) : 0) |
-      (hello.was_long_down ? kWasLongDown : 0);
+      (hello.sender.workers != 0 ? kWorkersFollow : 0) | (hello.was_long_down ? kWasLongDown : 0);
   if (flags != 0) append(datagram, kFlagsFollow, flags);
   if (hello.database_digest != 0) append(datagram, hello.database_digest);
   if (hello.public_key) append(datagram, *hello.public_key);
   if (hello.sent_to) append_bytes(datagram, ByteView(hello.sent_to->bytes).first(hello.sent_to->bits() / 8));
+  if (hello.sender.workers != 0) append(datagram, hello.sender.workers);
   append(datagram, keyed_hash(datagram, key));
   return datagram;
 }
@@ -92,6 +94,7 @@ std::optional<Hello> decode_hello(ByteView datagram) {
     std::ranges::copy(reader.take(address.bits() / 8), address.bytes.begin());
     hello.sent_to = address;
   }
+  if ((flags & kWorkersFollow) != 0) hello.sender.workers = reader.read<std::uint8_t>();
   if (hello.stage < HelloStage::kOffer || hello.stage > HelloStage::kConfirm ||
       hello.sender.router == RouterId::kNone || hello.mtu < kMinMtu) {
     return std::nullopt;

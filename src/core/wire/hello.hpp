@@ -33,6 +33,7 @@ struct SessionEnd {
   std::uint64_t capabilities = kCapabilities;
   bool demands_encryption = false;
   bool wants_locators = false;
+  std::uint8_t workers = 0;  // 0 if it agrees on no lanes.
 };
 
 // What a session may use.

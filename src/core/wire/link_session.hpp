@@ -15,6 +15,7 @@
 #include "core/wire/authenticator.hpp"
 #include "core/wire/capabilities.hpp"
 #include "core/wire/datagram.hpp"
+#include "core/wire/lanes.hpp"
 #include "core/wire/traffic_class.hpp"
 
 namespace plantain {
@@ -53,6 +54,7 @@ struct LinkSession {
   // Rule S12. A NAT lets in only what comes from the port that its host has sent to.
   std::optional<Endpoint> roaming_data_address;  // The neighbour's, if it roams.
   bool is_roaming_end = false;
+  AgreedLanes lanes;
 
   // What the workers tell each other of the link.
   struct Shared {

@@ -72,6 +72,7 @@ class Router final : private ControlShell {
   }
   void follow(PortNumber port, const Endpoint& to) override { sockets_.follow(port, to); }
   void fill_random(MutableByteView bytes) override;
+  unsigned workers() const override { return data_.workers(); }
   void reserve_sequence(Sequence limit) override;
   void report(const LinkStateEvent& event) override;
   void will_store(const Advert& advert) override { recorder_.will_store(advert, now_); }

@@ -24,6 +24,8 @@ DataPlane::DataPlane(const DataPlaneSettings& settings, const RewireWorker& rewi
 
 DataPlane::~DataPlane() = default;
 
+unsigned DataPlane::workers() const { return parts_->settings.workers; }
+
 void DataPlane::publish(const std::shared_ptr<const ForwardingTable>& table) {
   for (const auto& worker : parts_->workers) worker->publish(table);
   if (std::exchange(parts_->ports, table->ports) == table->ports) return;
@@ -77,9 +79,7 @@ DataPlaneCounters DataPlane::counters() const {
 
 LinkFigures DataPlane::link_figures(PortNumber port) const {
   LinkFigures total;
-  for (const auto& worker : parts_->workers) {
-    if (const LinkFigures* figures = worker->link_figures(port)) total.add(*figures);
-  }
+  for (const auto& worker : parts_->workers) worker->add_link_figures_to(total, port);
   return total;
 }
 

@@ -38,6 +38,8 @@ class DataPlane {
   explicit DataPlane(const DataPlaneSettings& settings, const RewireWorker& rewire = {});
   ~DataPlane();
 
+  unsigned workers() const;
+
   // Wakes the workers only if the ports have changed: each takes the newest table before its next batch.
   void publish(const std::shared_ptr<const ForwardingTable>& table);
 

@@ -15,11 +15,10 @@ class MemoryWatch {
     bytes_read_ += bytes_read;
     if (bytes_read_ < kBetweenLooks) return;
     // Each worker may add as much again before it looks, and a link that fails copies all that it holds.
-    std::size_t needed = workers_ * std::exchange(bytes_read_, 0);
-    for (std::size_t port = 1; port < kPortSlots; ++port) {
-      if (const LinkFigures* figures = forwarder.link_figures(PortNumber(port)))
-        needed += figures->gauges(LinkGauge::kBufferBytes);
-    }
+    LinkFigures all;
+    for (std::size_t port = 1; port < kPortSlots; ++port)
+      forwarder.add_link_figures_to(all, PortNumber(port));
+    const std::size_t needed = workers_ * std::exchange(bytes_read_, 0) + all.gauges(LinkGauge::kBufferBytes);
     forwarder.set_short_of_memory(!has_memory_to_spare(2 * needed));
   }
 

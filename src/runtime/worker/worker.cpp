@@ -83,8 +83,8 @@ void Worker::add_counters_to(DataPlaneCounters& total) const {
   total.forwarding.add(forwarder_.counters());
   total.io.add(counters_);
   for (std::size_t port = 1; port < kPortSlots; ++port) {
-    if (const LinkFigures* figures = forwarder_.link_figures(PortNumber(port)))
-      total.links[PortNumber(port)].add(*figures);
+    if (forwarder_.link_figures(PortNumber(port)) != nullptr)
+      forwarder_.add_link_figures_to(total.links[PortNumber(port)], PortNumber(port));
   }
   total.io[IoEvent::kSocketOverflow].add(wiring_.underlay->drops());
   total.io[IoEvent::kAccessOverflow].add(access_.drops());
@@ -300,8 +300,10 @@ void Worker::catch_up_forwarder(Instant now) {
 
 void Worker::send_by(Strand strand, const LinkSession& link, ByteView datagrams, std::size_t segment_size,
                      std::uint8_t tos) {
+  const unsigned lane = lane_in(load<DatagramHeader>(datagrams.data()).kind);
   wiring_.underlay->send({link.port, link.data_destination(tos), datagrams, segment_size,
-                          link.roaming_data_address.has_value(), strand});
+                          link.roaming_data_address.has_value(), strand,
+                          link.lanes.place_of(lane, settings_.workers)});
 }
 
 void Worker::pass_on(ByteView report, bool is_detoured) {

@@ -44,7 +44,9 @@ class Worker final : ForwarderShell {
   void leave_device_unread() { access_.leave_device_unread(); }
 
   void add_counters_to(DataPlaneCounters& total) const;
-  const LinkFigures* link_figures(PortNumber port) const { return forwarder_.link_figures(port); }
+  void add_link_figures_to(LinkFigures& total, PortNumber port) const {
+    forwarder_.add_link_figures_to(total, port);
+  }
   const WorkerLateness& lateness() const { return lateness_; }
 
  private:

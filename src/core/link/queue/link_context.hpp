@@ -49,6 +49,13 @@ struct LinkSettings {
   bool owns(unsigned lane) const { return lane % workers == worker; }
 };
 
+// The one that a DataLink sends on.
+struct SendingLane {
+  unsigned number = 0;
+  unsigned index = 0;  // Among those that this router sends on,
+  unsigned count = 1;  // of which the link has so many.
+};
+
 // A report that must reach a neighbour by another way than their link.
 struct DetouredReport {
   RouterId neighbor{};

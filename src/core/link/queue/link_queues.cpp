@@ -16,8 +16,9 @@ constexpr std::size_t kMostDatagramsKept = 1 << 17;
 
 }  // namespace
 
-LinkQueues::LinkQueues(LinkContext& context, const LinkSession& session)
+LinkQueues::LinkQueues(LinkContext& context, const LinkSession& session, unsigned lane_index)
     : context_(context),
+      lane_index_(lane_index),
       rates_(session),
       backlog_(session),
       port_(session.port),
@@ -97,7 +98,6 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
   for_each([&](ClassQueue& queue) { has_work |= queue.stream.has_work(closed_only); });
   if (!has_work) return kNever;
   const Instant now = context_.now;
-  const unsigned worker = context_.settings.worker;
   const LinkRates::Paces paces = rates_->paces();
   const double line_rate = std::min(pace_for(capacity_), paces.link);
   const bool is_paced = line_rate != kUnpaced;
@@ -113,7 +113,7 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
     if (queue.stream.queue_delay(now) > Pie::target_for(kSlowestLink))
       queue.stream.give_up_repairs(of_use, now);
   });
-  if (is_paced) turns_ = backlog_->turns_for(worker);
+  if (is_paced) turns_ = backlog_->turns_for(lane_index_);
   if (turns_.do_others_wait()) line_.note_backlog(true);
   line_.limit_debt(line_rate, now);
   const double in_turn = line_.allowance(line_rate, now);
@@ -128,7 +128,7 @@ Instant LinkQueues::drain(bool closed_only, Send send) {
     send(*queue, std::min(allowance, own_allowance(*queue)), closed_only, sent);
     queue->own_line.spend(sent - before, queue->own_pace, now);
     turns_.note_served(queue->traffic_class, sent - before);
-    if (is_paced) backlog_->note_served(worker, queue->traffic_class, sent - before, line_rate, now);
+    if (is_paced) backlog_->note_served(lane_index_, queue->traffic_class, sent - before, line_rate, now);
   }
   if (sent > 0) line_.spend(sent, line_rate, now);
   line_.note_backlog(queue != nullptr);
@@ -156,7 +156,7 @@ LinkBacklog::Total LinkQueues::share_backlog(double rate) {
     waits |= queue.stream.has_work(false);
   });
   if (!std::exchange(is_in_backlog_, waits) && !waits && rate == kUnpaced) return {};
-  return backlog_->note_waiting(context_.settings.worker, waiting, rate, context_.now);
+  return backlog_->note_waiting(lane_index_, waiting, rate, context_.now);
 }
 
 void LinkQueues::guard(bool is_silent, bool is_swamped) {

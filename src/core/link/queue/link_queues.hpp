@@ -40,7 +40,7 @@ class LinkQueues {
   using Send =
       absl::FunctionRef<void(ClassQueue&, double most_bytes, bool closed_only, std::size_t& wire_bytes)>;
 
-  LinkQueues(LinkContext& context, const LinkSession& session);
+  LinkQueues(LinkContext& context, const LinkSession& session, unsigned lane_index);
 
   void set_capacity(double capacity) { capacity_ = capacity; }
   void limit_datagram_size(std::size_t size);
@@ -80,6 +80,7 @@ class LinkQueues {
   LinkBacklog::Total share_backlog(double rate);
 
   LinkContext& context_;
+  unsigned lane_index_;
   SharedRates rates_;
   SharedBacklog backlog_;
   PortNumber port_;
