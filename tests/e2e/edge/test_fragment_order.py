@@ -1,13 +1,17 @@
 """Fragments arrive, and in an order in which Linux joins them."""
+import socket
+import time
 from itertools import pairwise
 
 import pytest
 
-from circuits import Circuit, paused, receive, start_edge
+from circuits import IPV4, Circuit, open_socket, paused, receive, start_edge
 from customers import Customer, Relay, ip_packet
 from raw_packets import UDP, Ends
 from routers import wait_for
 from test_tun_device import two_hosts
+
+VXLAN = 4789
 
 
 def test_a_repaired_fragment_stays_near_enough_for_linux_to_join_it(network):
@@ -57,3 +61,27 @@ def test_a_flow_stays_in_order_though_only_some_of_it_is_fragmented(network):
                 near.send(ends.fragments(UDP, body, 60 * port + n, 1200) if n % 2 else
                           [ends.packet(UDP, body)])
         assert receive(application, len(payloads)) == payloads
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("ends", [Ends("10.1.0.2", "10.2.0.2"), Ends("fd00:1::2", "fd00:2::2")])
+def test_so_does_each_flow_of_a_tunnel_that_several_workers_share(network, ends):
+    hosts, routers = two_hosts(network)
+    for host, router in zip(hosts, routers):
+        router.config["workers"] = 4
+        start_edge(host, router)
+    near, far = Circuit(network, hosts[0], 1), Circuit(network, hosts[1], 2)
+    tunnel, wire = far.open(socket.AF_INET6), open_socket(network, hosts[1], socket.AF_PACKET)
+    tunnel.bind(("::", VXLAN))
+    wire.bind(("wire", IPV4))
+    network.converge()
+    for flow in range(24):
+        payloads = [b"<flow>" + bytes([n]) * (2000 if n % 2 else 100) for n in range(60)]
+        with paused(routers[0]):
+            for n, payload in enumerate(payloads):
+                body = ends.udp(50_000 + flow, payload, to_port=VXLAN)
+                near.send(ends.fragments(UDP, body, 60 * flow + n, 1200) if n % 2 else
+                          [ends.packet(UDP, body)])
+        assert receive(tunnel, len(payloads)) == payloads
+        time.sleep(0.03)  # Flows that send many fragments within 20 ms would be gathered on one worker.
+    assert len({packet[29] % 16 for packet in receive(wire) if b"<flow>" in packet}) > 2, "its lanes"

@@ -42,8 +42,8 @@ class Ends(NamedTuple):
     def checksum_of(self, protocol, body):
         return checksum(self.addresses() + struct.pack("!HH", protocol, len(body)) + body)
 
-    def udp(self, port, payload, has_checksum=True):
-        start = struct.pack("!HHH", port, APPLICATION_PORT, 8 + len(payload))
+    def udp(self, port, payload, has_checksum=True, to_port=APPLICATION_PORT):
+        start = struct.pack("!HHH", port, to_port, 8 + len(payload))
         field = self.checksum_of(UDP, start + bytes(2) + payload).replace(bytes(2), b"\xff\xff")
         return start + (field if has_checksum else bytes(2)) + payload
 
