@@ -9,7 +9,7 @@
 
 #include "common/base/thread_priority.hpp"
 #include "lab/runner/sink.hpp"
-#include "runtime/worker/catch_up.hpp"
+#include "runtime/worker/scheduler.hpp"
 
 namespace plantain {
 namespace {

@@ -1,6 +1,8 @@
 #include "runtime/worker/data_plane.hpp"
 
-#include "runtime/worker/worker.hpp"
+#include <deque>
+
+#include "runtime/worker/worker_thread.hpp"
 
 namespace plantain {
 
@@ -9,7 +11,7 @@ struct DataPlane::Parts {
   std::shared_ptr<const PortTable> ports;
   std::uint64_t digest = 0;
   WorkerMail mail{settings.workers};
-  std::vector<std::unique_ptr<Worker>> workers;
+  std::deque<WorkerThread> threads;
 };
 
 DataPlane::DataPlane(const DataPlaneSettings& settings, const RewireWorker& rewire)
@@ -18,7 +20,7 @@ DataPlane::DataPlane(const DataPlaneSettings& settings, const RewireWorker& rewi
     throw std::invalid_argument("a router has 1 to " + std::to_string(kLanes) + " workers");
   }
   for (unsigned index = 0; index < settings.workers; ++index) {
-    parts_->workers.push_back(std::make_unique<Worker>(parts_->settings, index, rewire, parts_->mail));
+    parts_->threads.emplace_back(parts_->settings, index, rewire, parts_->mail);
   }
 }
 
@@ -27,22 +29,22 @@ DataPlane::~DataPlane() = default;
 unsigned DataPlane::workers() const { return parts_->settings.workers; }
 
 void DataPlane::publish(const std::shared_ptr<const ForwardingTable>& table) {
-  for (const auto& worker : parts_->workers) worker->publish(table);
+  for (WorkerThread& thread : parts_->threads) thread.worker().publish(table);
   if (std::exchange(parts_->ports, table->ports) == table->ports) return;
   for (auto& tasks : parts_->mail.tasks) tasks.ring();
 }
 
 void DataPlane::guard_underlay(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys) {
-  for (const auto& worker : parts_->workers) worker->guard_underlay(routers, keys);
+  for (WorkerThread& thread : parts_->threads) thread.worker().guard_underlay(routers, keys);
 }
 
 void DataPlane::note_digest(std::uint64_t digest) {
   if (std::exchange(parts_->digest, digest) == digest) return;
-  for (const auto& worker : parts_->workers) worker->note_digest(digest);
+  for (WorkerThread& thread : parts_->threads) thread.worker().note_digest(digest);
 }
 
 void DataPlane::leave_device_unread() {
-  for (const auto& worker : parts_->workers) worker->leave_device_unread();
+  for (WorkerThread& thread : parts_->threads) thread.worker().leave_device_unread();
 }
 
 Instant DataPlane::all_read_until() const {
@@ -61,25 +63,25 @@ std::vector<LinkVerdict> DataPlane::take_verdicts() { return parts_->mail.verdic
 
 Duration DataPlane::recent_lateness() const {
   Duration worst{};
-  for (const auto& worker : parts_->workers) worst = std::max(worst, worker->lateness().recent());
+  for (WorkerThread& thread : parts_->threads) worst = std::max(worst, thread.lateness().recent());
   return worst;
 }
 
 Duration DataPlane::overdue(Instant now) const {
   Duration worst{};
-  for (const auto& worker : parts_->workers) worst = std::max(worst, worker->lateness().overdue(now));
+  for (WorkerThread& thread : parts_->threads) worst = std::max(worst, thread.lateness().overdue(now));
   return worst;
 }
 
 DataPlaneCounters DataPlane::counters() const {
   DataPlaneCounters total;
-  for (const auto& worker : parts_->workers) worker->add_counters_to(total);
+  for (WorkerThread& thread : parts_->threads) thread.worker().add_counters_to(total);
   return total;
 }
 
 LinkFigures DataPlane::link_figures(PortNumber port) const {
   LinkFigures total;
-  for (const auto& worker : parts_->workers) worker->add_link_figures_to(total, port);
+  for (WorkerThread& thread : parts_->threads) thread.worker().add_link_figures_to(total, port);
   return total;
 }
 

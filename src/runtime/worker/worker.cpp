@@ -1,38 +1,21 @@
 #include "runtime/worker/worker.hpp"
 
-#include <poll.h>
-#include <sys/prctl.h>
-
-#include "common/base/thread_priority.hpp"
-#include "core/link/base/link_constants.hpp"
 #include "core/wire/datagram.hpp"
 #include "runtime/udp/udp_underlay.hpp"
-#include "runtime/worker/catch_up.hpp"
-#include "runtime/worker/heap_trimmer.hpp"
-#include "runtime/worker/idle_policy.hpp"
-#include "runtime/worker/memory_watch.hpp"
 
 namespace plantain {
 namespace {
 
 constexpr std::size_t kCoalescedBatch = 4;
 constexpr std::size_t kPlainBatch = 32;
-// While queues stay full, bundles are sent after this much has been read, full or not.
-constexpr std::size_t kLongestRound = 2 << 20;
-// Or after this long: a worker that is short of a core must still answer, or its links seem to have failed.
-constexpr Duration kLongestReading = kAcknowledgementDelay;
-constexpr Duration kLongestUnsent = 400us;
 constexpr int kFullRound = 512 << 10;
 // Roughly what a message costs its socket's buffer, beyond its own bytes.
 constexpr std::size_t kMessageOverhead = 512;
-// A worker that finds this much waiting is behind.
-constexpr std::size_t kBacklog = 1 << 20;
-// A paced link cannot make up for a long pause.
-constexpr Duration kPacingMemory = 1s;
-constexpr Duration kLongestSleep = kReviewInterval * 3 / 2;
 // For a worker that has stalled. Links bear the loss of reports.
 constexpr std::size_t kMostWaitingReports = 16 << 10;
-constexpr int kWorkerNice = 5;
+
+Inlet inlet_of(Input input) { return input == Input::kLinks ? Inlet::kOrdinary : Inlet::kExpedited; }
+Access::Way way_of(Input input) { return input == Input::kTun ? Access::Way::kTun : Access::Way::kPort; }
 
 bool roams_on_some_link(const PortTable& ports) {
   return std::ranges::any_of(
@@ -56,14 +39,10 @@ Worker::Worker(const DataPlaneSettings& settings, unsigned index, const RewireWo
                   .legacy_routing = wiring_.legacy_routing},
                  *this),
       batch_(settings.udp_gro ? kCoalescedBatch : kPlainBatch, kLongestMessage, Senders::kIgnored),
+      memory_(settings.workers),
       mail_(mail),
       tasks_(mail.tasks[index]),
-      told_read_until_(mail.read_until[index]) {
-  thread_ = std::thread([this, index] {
-    if (index > 0) Authenticator::use_library_copy(index);
-    run();
-  });
-}
+      told_read_until_(mail.read_until[index]) {}
 
 WorkerWiring Worker::wire(unsigned index, const RewireWorker& rewire) {
   WorkerWiring wiring{std::make_unique<UdpUnderlay>(
@@ -71,12 +50,6 @@ WorkerWiring Worker::wire(unsigned index, const RewireWorker& rewire) {
       [this](PortNumber port, std::size_t size) { forwarder_.limit_segment_size(port, size); })};
   if (rewire) rewire(index, wiring);
   return wiring;
-}
-
-Worker::~Worker() {
-  stopping_ = true;
-  tasks_.ring();
-  thread_.join();
 }
 
 void Worker::add_counters_to(DataPlaneCounters& total) const {
@@ -90,203 +63,109 @@ void Worker::add_counters_to(DataPlaneCounters& total) const {
   total.io[IoEvent::kAccessOverflow].add(access_.drops());
 }
 
-void Worker::run() {
-  const int routers_nice = thread_nice();
-  set_up_thread("data", {.nice = kWorkerNice});
-  CatchUp catch_up(routers_nice);
-  ::prctl(PR_SET_TIMERSLACK, Duration(10us).count());
-  BatchPacer pacer(settings_.batching, std::min(kFullRound, wiring_.underlay->receive_buffer_bytes() / 2));
-  IdlePolicy idle(settings_.batching, settings_.workers);
-  HeapTrimmer heap;
-  MemoryWatch memory(settings_.workers);
-  Instant wake = kNever;
-  Instant now = Instant::clock::now();
-  bool is_short_of_cpu = false;
-  Sources ready{};
-  while (!stopping_) {
-    wait_for_work(wake, ready);
-    round_bytes_ = 0;
-    oldest_read_ = kNever;
-    round_had_data_ = false;
-    const Instant began = Instant::clock::now();
-    ready[kTun] |= access_.has_read_tun_ahead();
-    // A stall may have come after the poll.
-    note_empty_inputs(ready, began - now > kLongestSleep ? now : began);
-    if (!ready[kTun]) standing_[kTun].note_unstamped_read(false, began);  // Or rest would seem a stall.
-    gate_.begin_round(is_short_of_cpu, packets_handled());
-    const Instant last_read = began + kLongestReading + pacer.extra_reading();
-    const Instant read_until = read_until_empty(ready, began, last_read);
-    const bool is_in_time = ready == Sources{} || read_until < last_read;
-    catch_up_forwarder(read_until);
-    const bool is_behind = round_bytes_ >= kBacklog || !is_in_time;
-    if (is_behind) look_for_overflow();
-    told_read_until_.store(std::ranges::min(read_until_), std::memory_order_relaxed);
-    const Instant next_look = forwarder_.advance();
-    access_.flush(read_until);
-    now = Instant::clock::now();
-    catch_up.note_packets(now, pacer.foreseen_lateness() > 0ns, forwarder_.counters().passed_on.value(),
-                          packets_handled());
-    catch_up.note_round(now, is_behind && pacer.is_short_of_a_core(), pacer.bytes_per_second());
-    pacer.allow_lateness(now > forwarder_.last_paced() + kPacingMemory);
-    pacer.note_round(now, round_had_data_ ? round_bytes_ : 0);
-    has_a_core_ = pacer.has_a_core();
-    heap.note_round(forwarder_.counters(), is_short_of_cpu, now);
-    memory.note_round(round_bytes_, forwarder_);
-    const bool goes_on = idle.stays_awake(now, round_had_data_) || ready != Sources{};
-    const Duration pause = goes_on ? 0ns : pacer.next_round(began, now) - now;
-    const RoundEnd round{pacer.bytes_per_second(), pause};
-    access_.end_round(round, gate_.is_rationing(now));
-    const Instant next_send = wiring_.underlay->end_round(round);
-    wake = goes_on ? now : std::min(next_look, next_send);
-    // Only a missed round shows that the device's packets are old, or tells other workers that this one's
-    // are.
-    if (settings_.tun || settings_.workers > 1) wake = std::min(wake, now + kReviewInterval);
-    is_short_of_cpu = pacer.is_starved() || std::ranges::any_of(backlogs_, &BacklogWatch::is_behind);
-    const Duration late = is_short_of_cpu ? std::max(now - std::min(oldest_read_, began), pause) : 0ns;
-    if (lateness_.note_round(now, std::max(late, pacer.foreseen_lateness()), std::max(wake, now + pause)))
-      mail_.verdicts.ring();
-    if (pause > 0ns) {
-      counters_[IoEvent::kBatchWaits].add();
-      if (pause_until(now + pause, pacer.may_be_woken(now))) pacer.note_woken(now);
-    }
-  }
+int Worker::descriptor(Input input) const {
+  if (input == Input::kTasks) return tasks_.descriptor();
+  return input < Input::kAccessPort ? wiring_.underlay->descriptor(inlet_of(input))
+                                    : access_.descriptor(way_of(input));
 }
 
-// Returns whether something urgent has cut the pause short.
-bool Worker::pause_until(Instant end, bool may_be_woken) {
-  std::array<pollfd, 2> urgent{
-      {{wiring_.underlay->descriptor(Inlet::kExpedited), POLLIN}, {tasks_.descriptor(), POLLIN}}};
-  const timespec timeout = timeout_until(end, Instant::clock::now());
-  return ::ppoll(urgent.data(), may_be_woken ? urgent.size() : 0, &timeout, nullptr) > 0;
+std::size_t Worker::full_round() const {
+  return std::min(kFullRound, wiring_.underlay->receive_buffer_bytes() / 2);
 }
 
-// Adds to `ready`.
-void Worker::wait_for_work(Instant due, Sources& ready) {
-  std::array<pollfd, kSources> sources{{{wiring_.underlay->descriptor(Inlet::kExpedited), POLLIN},
-                                        {wiring_.underlay->descriptor(Inlet::kOrdinary), POLLIN},
-                                        {access_.descriptor(Access::Way::kPort), POLLIN},
-                                        {access_.descriptor(Access::Way::kTun), POLLIN},
-                                        {tasks_.descriptor(), POLLIN}}};
-  const timespec timeout = due == kNever ? timespec{} : timeout_until(due, Instant::clock::now());
-  ::ppoll(sources.data(), sources.size(), due == kNever ? nullptr : &timeout, nullptr);
-  for (std::size_t source = 0; source < ready.size(); ++source) ready[source] |= sources[source].revents != 0;
+Scheduler::Totals Worker::totals() const {
+  const ForwardCounters& counters = forwarder_.counters();
+  const std::uint64_t passed_on = counters.passed_on.value();
+  return {passed_on + counters.packets(PacketTotal::kDelivered) + counters.packets(PacketTotal::kAdmitted),
+          passed_on, forwarder_.last_paced()};
 }
 
-// Or until the round is over. Returns the time then. Voice would wait for one long round to be noticed and
-// another to be sent, so an edge that has any sends and looks round as it goes. That costs it smaller
-// batches.
-Instant Worker::read_until_empty(Sources& ready, Instant began, Instant last_read) {
-  Instant now = began;
-  for (Instant sent = began; ready != Sources{} && round_bytes_ < kLongestRound && now < last_read;) {
-    if (has_a_core_ && access_.has_voice() && now >= sent + kLongestUnsent) {
-      forwarder_.advance();
-      access_.flush(now);
-      wait_for_work(now, ready);
-      sent = now = Instant::clock::now();
-    }
-    now = serve(ready, now);
-  }
-  return now;
+void Worker::begin_round(Scheduler& scheduler, Instant now) {
+  if (access_.has_read_tun_ahead()) scheduler.note_ready(Input::kTun);
+  scheduler.begin_round(now);
+  if (!scheduler.is_ready(Input::kTun)) access_.note_tun_empty(scheduler.queue(Input::kTun).read_until());
 }
 
-// Reads the ready source whose turn it is, and clears it if it is now empty. Returns the time afterwards.
-Instant Worker::serve(Sources& ready, Instant began) {
-  const std::size_t source = turns_.next(ready).value_or(kTasks);
-  if (source == kLinks || source == kExpedited) {
-    ready[source] = read_links(source == kLinks ? Inlet::kOrdinary : Inlet::kExpedited);
-  } else if (source == kTasks) {
-    ready[source] = false;
-    const std::vector<WorkerMail::Task> tasks = tasks_.take_all();
-    catch_up_forwarder(began);
-    for (const WorkerMail::Task& task : tasks) task(forwarder_);
-  } else {
-    ready[source] = read_access(source == kTun ? Access::Way::kTun : Access::Way::kPort, began);
-  }
-  const Instant now = Instant::clock::now();
-  turns_.charge(source, now - began);
-  return now;
+void Worker::read(Input input, Scheduler& scheduler, Instant now) {
+  if (input < Input::kAccessPort) return read_links(input, scheduler);
+  if (input != Input::kTasks) return read_access(input, scheduler, now);
+  const std::vector<WorkerMail::Task> tasks = tasks_.take_all();
+  catch_up_forwarder(now);
+  for (const WorkerMail::Task& task : tasks) task(forwarder_);
 }
 
 // The table is taken after the read, so it is at least as new as any session that the datagrams name.
-bool Worker::read_links(Inlet inlet) {
-  const Source source = inlet == Inlet::kOrdinary ? kLinks : kExpedited;
-  BacklogWatch& backlog = backlogs_[raw(inlet)];
-  const Received received = wiring_.underlay->receive(inlet, batch_);
+void Worker::read_links(Input input, Scheduler& scheduler) {
+  const Received received = wiring_.underlay->receive(inlet_of(input), batch_);
   const Instant now = Instant::clock::now();
   catch_up_forwarder(now);
-  read_until_[source] = received.has_more ? now - received.waited : now;
+  scheduler.note_read(received.waited, received.has_more, now);
+  const InputQueue& queue = scheduler.queue(input);
   if (received.follows_drops) forwarder_.note_socket_drop();
   if (received.waited > kLateWait) forwarder_.note_overflow();
-  if (backlog.note_read(received.waited, received.has_more, now)) forwarder_.note_behind();
-  StandingWait& standing = standing_[source];
-  standing.note_read(received.waited, received.has_more, now);
-  forwarder_.set_standing_wait(standing.excess());
+  if (queue.is_behind()) forwarder_.note_behind();
+  forwarder_.set_standing_wait(queue.standing_wait());
   for (const ReceivedMessage& message : received.messages) {
-    round_bytes_ += message.bytes.size() + kMessageOverhead;
-    round_had_data_ |= message.bytes.size() >= sizeof(DatagramHeader) &&
-                       is_data(load<DatagramHeader>(message.bytes.data()).kind);
     const Duration waited =
         std::max(received.waited + (received.messages.back().arrival - message.arrival), Duration{});
-    oldest_read_ = std::min(oldest_read_, now - waited);
-    if (backlog.is_hopeless(waited)) {
+    const bool has_data = message.bytes.size() >= sizeof(DatagramHeader) &&
+                          is_data(load<DatagramHeader>(message.bytes.data()).kind);
+    scheduler.note_message(message.bytes.size() + kMessageOverhead, has_data, now - waited);
+    if (queue.is_hopeless(waited)) {
       counters_[IoEvent::kStale].add();
       forwarder_.note_socket_drop();
       continue;
     }
     forwarder_.receive_burst(message.bytes, message.segment_size, message.tos, waited);
   }
-  return received.has_more;
 }
 
-bool Worker::read_access(Access::Way way, Instant now) {
+void Worker::read_access(Input input, Scheduler& scheduler, Instant now) {
   catch_up_forwarder(now);
-  const Source source = way == Access::Way::kTun ? kTun : kAccessPort;
-  StandingWait& standing = standing_[source];
-  forwarder_.set_standing_wait(standing.excess());
+  const Access::Way way = way_of(input);
+  forwarder_.set_standing_wait(scheduler.queue(input).standing_wait());
   const std::uint64_t shed = forwarder_.packets_shed();
+  std::size_t bytes = 0;
   const Access::Read read = access_.read(way, batch_, now, [&](MutableByteView packets) {
-    round_bytes_ += packets.size();
+    bytes += packets.size();
     // The device's figure is only a bound, which includes this worker's sleep.
     const bool may_be_fresh = way == Access::Way::kTun && access_.waited() <= kLongestSleep;
     forwarder_.inject(packets, may_be_fresh ? 0ns : access_.waited(), access_.named());
   });
-  round_bytes_ += read.messages * kMessageOverhead;
-  read_until_[source] = read.has_more ? now - read.waited : now;
-  round_had_data_ |= read.messages > 0;
-  gate_.note_read(forwarder_.packets_shed() - shed, now);
-  if (way == Access::Way::kPort) {
-    gate_.note_wait(read.waited, read.has_more, now);
-    standing.note_read(read.waited, read.has_more, now);
-  } else {
-    standing.note_unstamped_read(read.has_more, now);
-  }
-  return read.has_more && !gate_.is_closed();
+  scheduler.note_message(bytes + read.messages * kMessageOverhead, read.messages > 0);
+  scheduler.note_read(read.waited, read.has_more, now, forwarder_.packets_shed() - shed);
 }
 
-std::uint64_t Worker::packets_handled() const {
-  const ForwardCounters& counters = forwarder_.counters();
-  return counters.passed_on.value() + counters.packets(PacketTotal::kDelivered) +
-         counters.packets(PacketTotal::kAdmitted);
+Instant Worker::send_all(Instant now) {
+  const Instant next_look = forwarder_.advance();
+  access_.flush(now);
+  return next_look;
 }
 
-void Worker::note_empty_inputs(const Sources& ready, Instant when) {
-  for (std::size_t source = 0; source < read_until_.size(); ++source) {
-    if (!ready[source]) read_until_[source] = when;
+Instant Worker::finish_reading(Scheduler& scheduler, Instant now) {
+  catch_up_forwarder(now);
+  const std::uint64_t drops = scheduler.has_backlog() ? wiring_.underlay->drops() : socket_drops_;
+  if (std::exchange(socket_drops_, drops) != drops) {
+    forwarder_.note_overflow();
+    scheduler.note_overflow();
   }
-  if (!ready[kTun]) access_.note_tun_empty(when);
+  told_read_until_.store(scheduler.all_read_until(), std::memory_order_relaxed);
+  return send_all(now);
+}
+
+Instant Worker::end_round(const Scheduler& scheduler, const Scheduler::Plan& plan, Instant now) {
+  heap_.note_round(forwarder_.counters(), plan.is_short_of_cpu, now);
+  memory_.note_round(scheduler.bytes_of_round(), forwarder_);
+  counters_[IoEvent::kBatchWaits].add(plan.pause > 0ns);
+  const RoundEnd round{scheduler.bytes_per_second(), plan.pause};
+  access_.end_round(round, scheduler.is_rationing(now));
+  return wiring_.underlay->end_round(round);
 }
 
 Instant Worker::all_read_until() const {
   Instant earliest = kNever;
   for (const std::atomic<Instant>& each : mail_.read_until) earliest = std::min(earliest, each.load());
   return earliest;
-}
-
-void Worker::look_for_overflow() {
-  const std::uint64_t drops = wiring_.underlay->drops();
-  if (std::exchange(socket_drops_, drops) == drops) return;
-  forwarder_.note_overflow();
-  for (BacklogWatch& backlog : backlogs_) backlog.note_overflow();
 }
 
 void Worker::catch_up_forwarder(Instant now) {

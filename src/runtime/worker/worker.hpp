@@ -1,19 +1,13 @@
-// One forwarding thread, with its own forwarder and its own socket or queue of each way in. Its public
-// functions are for the control thread; everything private runs on the worker's.
+// One worker's packet I/O: its own forwarder, and its own socket or queue of each way in.
 #pragma once
-
-#include <thread>
 
 #include "core/forward/forwarder.hpp"
 #include "runtime/base/mailbox.hpp"
 #include "runtime/worker/access.hpp"
-#include "runtime/worker/backlog_watch.hpp"
-#include "runtime/worker/batch_pacer.hpp"
 #include "runtime/worker/data_plane.hpp"
-#include "runtime/worker/fair_turns.hpp"
-#include "runtime/worker/intake_gate.hpp"
-#include "runtime/worker/standing_wait.hpp"
-#include "runtime/worker/worker_lateness.hpp"
+#include "runtime/worker/heap_trimmer.hpp"
+#include "runtime/worker/memory_watch.hpp"
+#include "runtime/worker/scheduler.hpp"
 
 namespace plantain {
 
@@ -32,10 +26,9 @@ struct WorkerMail {
 
 class Worker final : ForwarderShell {
  public:
-  // Workers must be made in order of `index`, which is also their place in the sockets' group.
   Worker(const DataPlaneSettings& settings, unsigned index, const RewireWorker& rewire, WorkerMail& mail);
-  ~Worker() override;
 
+  // These are for the control thread.
   void publish(std::shared_ptr<const ForwardingTable> table) { tables_.put(std::move(table)); }
   void guard_underlay(const std::vector<Endpoint>& routers, const std::vector<SharedKey>& keys) {
     access_.guard_underlay(routers, keys);
@@ -47,23 +40,24 @@ class Worker final : ForwarderShell {
   void add_link_figures_to(LinkFigures& total, PortNumber port) const {
     forwarder_.add_link_figures_to(total, port);
   }
-  const WorkerLateness& lateness() const { return lateness_; }
+
+  // The rest are for the worker's own. Polls as readable while something waits, or is -1.
+  int descriptor(Input input) const;
+  std::size_t full_round() const;
+  bool has_voice() const { return access_.has_voice(); }
+  Scheduler::Totals totals() const;
+
+  // A round's steps, in order. Those that return a time must be followed by a round by then.
+  void begin_round(Scheduler& scheduler, Instant now);
+  void read(Input input, Scheduler& scheduler, Instant now);
+  Instant send_all(Instant now);
+  Instant finish_reading(Scheduler& scheduler, Instant now);
+  Instant end_round(const Scheduler& scheduler, const Scheduler::Plan& plan, Instant now);
 
  private:
-  enum Source { kExpedited, kLinks, kAccessPort, kTun, kTasks, kSources };
-  using Sources = std::array<bool, kSources>;
-
   WorkerWiring wire(unsigned index, const RewireWorker& rewire);
-  void run();
-  void wait_for_work(Instant due, Sources& ready);
-  bool pause_until(Instant end, bool may_be_woken);
-  Instant read_until_empty(Sources& ready, Instant began, Instant last_read);
-  Instant serve(Sources& ready, Instant began);
-  bool read_links(Inlet inlet);
-  bool read_access(Access::Way way, Instant now);
-  std::uint64_t packets_handled() const;
-  void note_empty_inputs(const Sources& ready, Instant when);
-  void look_for_overflow();
+  void read_links(Input input, Scheduler& scheduler);
+  void read_access(Input input, Scheduler& scheduler, Instant now);
   void catch_up_forwarder(Instant now);
 
   void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
@@ -86,24 +80,14 @@ class Worker final : ForwarderShell {
   Access access_;
   Forwarder forwarder_;
   ReceiveBatch batch_;
-  FairTurns<kSources> turns_;
-  std::array<BacklogWatch, kInlets> backlogs_;
-  IntakeGate gate_;
-  std::array<StandingWait, kSources> standing_;
-  std::array<Instant, kTun + 1> read_until_{};  // By source of packets.
-  WorkerLateness lateness_;
-  Instant oldest_read_ = kNever;  // When the first of this round's datagrams arrived.
-  bool has_a_core_ = false;
+  HeapTrimmer heap_;
+  MemoryWatch memory_;
   std::uint64_t socket_drops_ = 0;
-  std::size_t round_bytes_ = 0;  // Read since the last flush.
-  bool round_had_data_ = false;  // Reports do not count, since an idle link has them too.
 
   LatestBox<std::shared_ptr<const ForwardingTable>> tables_;
   WorkerMail& mail_;
   Mailbox<WorkerMail::Task>& tasks_;
   std::atomic<Instant>& told_read_until_;
-  std::atomic<bool> stopping_ = false;
-  std::thread thread_;
 };
 
 }  // namespace plantain
