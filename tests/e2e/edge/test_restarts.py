@@ -12,6 +12,7 @@ import pytest
 
 from circuits import Circuit
 from customers import Customer, ip_packet
+from known_issues import expect_owed, known_issue
 from marked_traffic import Wire
 from raw_packets import UDP, Ends
 from routers import wait_for
@@ -225,6 +226,23 @@ def copies_after(network, restart):
     wait_for(lambda: upstream.send_raw(copy) or edge.counter("drops", "handed_back") > 0 or
              receiver.received.count(b"once") > 1, "a copy to reach its egress")
     return receiver.received.count(b"once")
+
+
+@known_issue("only a second of refusing everything could tell the copy from a fresh packet")
+def test_a_returned_packet_is_known_though_the_keeper_was_killed_too(network):
+    def restart():
+        keeper = keeper_of(a)
+        a.pause()  # Or it would start another.
+        os.kill(keeper, signal.SIGKILL)
+        wait_for(lambda: has_ended(keeper), "its end")
+        a.kill()
+        a.start()
+        network.converge()
+
+    a, border = network.build("ab")
+    border.config["prefixes"].append("0.0.0.0/0")
+    network.start()
+    expect_owed(copies_after(network, restart) == 1, True, known=False)
 
 
 def test_a_keeper_that_is_killed_is_replaced(network):
