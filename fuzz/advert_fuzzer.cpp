@@ -3,6 +3,7 @@
 #include "core/wire/aggregates.hpp"
 #include "core/wire/delay_report.hpp"
 #include "core/wire/load_report.hpp"
+#include "core/wire/member_weights.hpp"
 #include "core/wire/move_notice.hpp"
 #include "core/wire/overrun_report.hpp"
 #include "core/wire/port_descriptions.hpp"
@@ -28,6 +29,7 @@ std::vector<Bytes> seeds() {
   add_overrun_report(load, {{{PortNumber{1}, true, 1e6, 2e5, 1e5}}, {{PortNumber{3}, 1e6, 2e5}}});
   add_move_notice(load, {1, {{{RouterId{2}, PortNumber{1}}, 50}}});
   add_delay_report(load, {true, {{PortNumber{1}, 250}}});
+  add_member_weights(load, {{PortNumber{1}, 40}});
   const Advert loads({RouterId{1}, kLoadPart}, {}, load);
   all.emplace_back(loads.bytes().begin(), loads.bytes().end());
   const AdvertContent notes{
@@ -71,6 +73,7 @@ bool decode(ByteView input) {
   AdvertContent load = encode_load_report(decode_load_report(advert->content()));
   add_move_notice(load, decode_move_notice(advert->content()));
   add_delay_report(load, decode_delay_report(advert->content()));
+  add_member_weights(load, decode_member_weights(advert->content()));
   require(Advert({RouterId{1}, kLoadPart}, {}, load).bytes().size() <= kMaxAdvertSize, "loads fit a part");
   return true;
 }

@@ -6,9 +6,9 @@
 #include "core/balance/load_reporter.hpp"
 #include "core/control/prefixes/prefix_keeper.hpp"
 #include "core/control/prefixes/start_watch.hpp"
+#include "core/control/steering/bundle_keeper.hpp"
 #include "core/control/steering/link_advisor.hpp"
 #include "core/control/steering/own_paths.hpp"
-#include "core/control/topology/bundle_keeper.hpp"
 #include "core/control/topology/doubt_list.hpp"
 #include "core/control/topology/failure_list.hpp"
 #include "core/control/topology/graph_builder.hpp"
@@ -84,11 +84,14 @@ struct ControlPlane::Parts {
     };
     const bool has_delays = own_delays.advance(link_state.settings(), delays.are_wanted(), round_trip, now);
     link_state.measure_delays(delays.are_wanted());
-    if (!has_loads && !has_news && !has_delays && !has_moves_to_report()) return;
+    const bool has_weights =
+        bundles.weigh(link_state.settings(), [this](PortNumber port) { return shell.link_figures(port); }, now);
+    if (!has_loads && !has_news && !has_delays && !has_weights && !has_moves_to_report()) return;
     AdvertContent content = encode_load_report(load.report());
     add_overrun_report(content, advisor.report());
     if (own_paths) add_move_notice(content, reported_moves = own_paths->move_notice());
     add_delay_report(content, own_delays.report());
+    add_member_weights(content, bundles.weights());
     link_state.report_load(std::move(content));
   }
 

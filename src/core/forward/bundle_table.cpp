@@ -8,25 +8,25 @@
 namespace plantain {
 
 BundleTable::BundleTable(const Graph& graph, NodeIndex router,
-                         absl::FunctionRef<double(PortNumber)> capacity_of) {
+                         absl::FunctionRef<double(PortNumber)> weight_of) {
   const GraphShape& shape = *graph.shape;
   for (EdgeIndex edge = shape.first_edge(router); edge < shape.end_edge(router); ++edge) {
     has_twin_[raw(shape.edges()[edge].port)] = shape.has_twin(edge);
     for (const Members members : {Members::kAll, Members::kWithSameLabels}) {
       if (place_[raw(members)][raw(shape.edges()[edge].port)] != 0) continue;
       if (const Bundle bundle = bundle_of(graph, edge, members); bundle.size() > 1)
-        add(shape, bundle, members, capacity_of);
+        add(shape, bundle, members, weight_of);
     }
   }
 }
 
 // Each router has seeds of its own, so that bundles in a row do not hash alike.
 void BundleTable::add(const GraphShape& shape, const Bundle& bundle, Members members,
-                      absl::FunctionRef<double(PortNumber)> capacity_of) {
+                      absl::FunctionRef<double(PortNumber)> weight_of) {
   std::vector<Member>& added = bundles_.emplace_back();
   for (const EdgeIndex edge : bundle) {
     const auto [router, port] = shape.near_end(edge);
-    added.push_back({port, mixed(std::uint64_t{raw(router)} << 8 | raw(port)), capacity_of(port)});
+    added.push_back({port, mixed(std::uint64_t{raw(router)} << 8 | raw(port)), weight_of(port)});
     place_[raw(members)][raw(port)] = bundles_.size();
   }
   const auto [least, most] = std::ranges::minmax(added, {}, &Member::weight);

@@ -12,8 +12,8 @@ namespace plantain {
 
 class BundleTable {
  public:
-  // `capacity_of` gives 0 for a port that states none.
-  BundleTable(const Graph& graph, NodeIndex router, absl::FunctionRef<double(PortNumber)> capacity_of);
+  // A bundle's members are alike if `weight_of` gives 0 for any.
+  BundleTable(const Graph& graph, NodeIndex router, absl::FunctionRef<double(PortNumber)> weight_of);
 
   bool empty() const { return has_twin_.none(); }
   // Whether it is in a bundle, or may have been.
@@ -30,7 +30,7 @@ class BundleTable {
   };
 
   void add(const GraphShape& shape, const Bundle& bundle, Members members,
-           absl::FunctionRef<double(PortNumber)> capacity_of);
+           absl::FunctionRef<double(PortNumber)> weight_of);
 
   std::bitset<kPortSlots> has_twin_;
   std::vector<std::vector<Member>> bundles_;

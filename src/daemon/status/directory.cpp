@@ -35,6 +35,7 @@ Directory::Directory(const TopologySnapshot& snapshot) : descriptions_(snapshot.
       std::ranges::copy(down_links_in(part), std::back_inserter(entry.down_links));
     if (advert.key().part == kLoadPart) entry.prices = decode_load_report(part);
     if (advert.key().part == kLoadPart) entry.delays = decode_delay_report(part).links;
+    if (advert.key().part == kLoadPart) entry.weights = decode_member_weights(part);
     whole.links.insert(whole.links.end(), part.links.begin(), part.links.end());
     for (const AdvertLink& link : part.links) {
       if (is_standby(advert.item(AdvertItem::kStandby), link.port)) entry.standby.insert(link.port);

@@ -10,6 +10,7 @@
 #include "core/wire/delay_report.hpp"
 #include "core/wire/down_links.hpp"
 #include "core/wire/load_report.hpp"
+#include "core/wire/member_weights.hpp"
 #include "daemon/history/names.hpp"
 #include "daemon/status/snapshots.hpp"
 
@@ -23,6 +24,7 @@ class Directory {
     std::size_t prefix_count = 0;
     LoadReport prices;
     std::vector<LinkDelay> delays;
+    MemberWeights weights;
     std::set<PortNumber> standby;
     std::vector<DownLink> down_links;
     bool shares_bundles = false;
