@@ -56,6 +56,7 @@ bool decode(ByteView input) {
   const FrrDialect& dialect = input[0] == 'i' ? kFrrIsis : kFrrOspf;
   try {
     dialect.version(ask);
+    dialect.adjacencies(ask);
     std::ranges::for_each(dialect.database(ask), make_tunnels);
   } catch (const InputError&) {
     return false;

@@ -7,7 +7,7 @@ import json
 import secrets
 import signal
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -32,9 +32,10 @@ def customer_address(kind: str, router: int, host: int = 2) -> str:
 
 class StockNetwork:
     def __init__(self, topology: Topology, protocol: str, programs: Path, folder: Path,
-                 is_quick: bool) -> None:
+                 is_quick: bool, unnumbered: Container[int] = ()) -> None:
         self.topology, self.protocol, self.programs = topology, protocol, programs
-        self.wires = Network(topology, lambda _, link, end: f"{link_address(link, end)}/31")
+        self.wires = Network(topology, lambda router, link, end: f"{loopback(router)}/32"
+                             if link in unnumbered else f"{link_address(link, end)}/31")
         self.customers = [Namespace() for _ in topology.names]
         self.wires.in_each_router(self._use_stock_settings)
         self.wires.in_each_router(self._add_customer)

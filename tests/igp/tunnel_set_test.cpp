@@ -152,8 +152,6 @@ TEST_F(Chain, SaysWhatItCannotUse) {
   };
   area.routers[0].links[0] = area.routers[1].links[0] = {.to = "10.9.9.9", .is_lan = true};
   expect("not point-to-point");
-  area.routers[0].links[0].address = area.routers[1].links[0].address = std::nullopt;
-  expect("no address");
   area.routers[1].prefixes.erase(area.routers[1].prefixes.begin());
   expect("nobody advertises");
   area.routers[1].links[0].is_costed_out = true;

@@ -1,2 +1,3 @@
 pkg_check_modules(absl_strings REQUIRED IMPORTED_TARGET absl_strings)
-plantain_library(igp plantain_linkstate plantain_routing plantain_input PkgConfig::absl_strings PkgConfig::sodium)
+plantain_library(igp plantain_linkstate plantain_routing plantain_input PkgConfig::absl_strings PkgConfig::sodium
+                 PkgConfig::xxhash)

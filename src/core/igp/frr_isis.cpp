@@ -129,6 +129,12 @@ class SystemIds {
     });
   }
 
+  // The name itself, unless just one router has it.
+  std::string named(const std::string& name) const {
+    const auto found = by_name_.find(name);
+    return found != by_name_.end() && found->second.size() == 1 ? *found->second.begin() : name;
+  }
+
   void begin_level() { last_ = {}; }
 
   const std::string& next(const Lsp& lsp) {
@@ -269,8 +275,37 @@ std::vector<IgpArea> isis_database(const AskFrr& ask) {
   return areas;
 }
 
+std::string before_comma(const std::string& word) { return word.substr(0, word.find(',')); }
+
+std::vector<IgpAdjacency> isis_adjacencies(const AskFrr& ask) {
+  std::map<std::string, std::vector<std::uint32_t>> costs;  // By interface.
+  std::string interface;
+  for_each_line(ask("show isis interface detail"), [&](const Words& words, bool /*is_indented*/) {
+    if (begins(words, {"Interface:"})) interface = before_comma(words[1]);
+    if (std::uint32_t cost = 0; begins(words, {"Metric:"}) && absl::SimpleAtoi(before_comma(words[1]), &cost))
+      costs[interface].push_back(cost);
+  });
+  const SystemIds ids(ask("show isis hostname"));
+  std::vector<IgpAdjacency> all;
+  std::optional<IgpAdjacency> next;
+  Words last;
+  for_each_line(ask("show isis neighbor detail"), [&](const Words& words, bool /*is_indented*/) {
+    const Words before = std::exchange(last, words);
+    if (begins(words, {"Interface:"})) {
+      next.reset();
+      if (!before.empty() && std::ranges::count(words, "Up,") > 0)
+        next = {ids.named(before[0]), before_comma(words[1]), {}, costs[before_comma(words[1])]};
+    }
+    const std::optional<IpAddress> address = IpAddress::parse(words[0]);
+    if (!next || !begins(before, {"IPv4"}) || !address || address->family != IpFamily::kV4) return;
+    next->address = *address;
+    all.push_back(*next);
+  });
+  return all;
+}
+
 }  // namespace
 
-const FrrDialect kFrrIsis{"isisd", isis_version, isis_database};
+const FrrDialect kFrrIsis{"isisd", isis_version, isis_database, isis_adjacencies};
 
 }  // namespace plantain

@@ -112,8 +112,21 @@ std::vector<IgpArea> ospf_database(const AskFrr& ask) {
   return areas;
 }
 
+std::vector<IgpAdjacency> ospf_adjacencies(const AskFrr& ask) {
+  std::vector<IgpAdjacency> all;
+  const auto read = [&](const std::string& id, const json& adjacencies, const json& /*all*/) {
+    for (const json& each : adjacencies) {
+      const std::string interface = each.at("ifaceName");  // Such as "eth0:10.0.0.1".
+      if (each.at("nbrState").get<std::string>().starts_with("Full"))
+        all.push_back({id, interface.substr(0, interface.find(':')), address_in(each, "ifaceAddress")});
+    }
+  };
+  for_each_area(ask("show ip ospf neighbor json"), "/neighbors", read);
+  return all;
+}
+
 }  // namespace
 
-const FrrDialect kFrrOspf{"ospfd", ospf_version, ospf_database};
+const FrrDialect kFrrOspf{"ospfd", ospf_version, ospf_database, ospf_adjacencies};
 
 }  // namespace plantain

@@ -42,6 +42,16 @@ struct IgpRouter {
   bool operator==(const IgpRouter&) const = default;
 };
 
+// What only a router itself knows of one of its links.
+struct IgpAdjacency {
+  std::string neighbor;  // Its id.
+  std::string interface;
+  IpAddress address;                 // The neighbour's.
+  std::vector<std::uint32_t> costs;  // One for each level. None in OSPF, whose database tells them apart.
+
+  bool operator==(const IgpAdjacency&) const = default;
+};
+
 // Or a level.
 struct IgpArea {
   std::string name;

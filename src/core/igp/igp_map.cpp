@@ -6,6 +6,7 @@
 #include <set>
 
 #include "core/igp/link_addresses.hpp"
+#include "core/igp/unnumbered_links.hpp"
 
 namespace plantain {
 namespace {
@@ -74,7 +75,7 @@ void IgpMap::name_routers(std::span<const IgpRouter* const> stated) {
   for (const IgpRouter* router : stated) {
     std::string name = is_fit_name(router->name) && bearers[router->name] == 1 ? router->name : router->id;
     if (!is_fit_name(name)) name = fmt::format("#{}", routers_.size());
-    routers_.push_back({.name = std::move(name), .is_overloaded = router->is_overloaded});
+    routers_.push_back({.id = router->id, .name = std::move(name), .is_overloaded = router->is_overloaded});
   }
 }
 
@@ -139,8 +140,12 @@ void IgpMap::add_links(std::span<const IgpRouter* const> stated, const Nodes& no
     }
   }
   for (Arc& arc : arcs_) {
-    arc.reverse = std::ranges::min(between[{arc.to, arc.from}], {},
-                                   [&](ArcIndex back) { return gap_between(arc, arcs_[back]); });
+    const std::vector<ArcIndex>& backs = between[{arc.to, arc.from}];
+    // Links with no address pair off in order.
+    const ArcIndex in_order = backs.front() + arc.reverse - between[{arc.from, arc.to}].front();
+    arc.reverse = std::ranges::min(backs, {}, [&](ArcIndex back) {
+      return std::pair(gap_between(arc, arcs_[back]), !arc.address && back != in_order);
+    });
     const bool has_parallel = between[{arc.to, arc.from}].size() + between[{arc.from, arc.to}].size() > 2;
     const Arc& upward = arc.from < arc.to ? arc : arcs_[arc.reverse];
     const Arc& downward = arc.from < arc.to ? arcs_[arc.reverse] : arc;
@@ -156,18 +161,19 @@ void IgpMap::find_interfaces() {
   for (const Arc& arc : arcs_) {
     if (arc.address) ++uses[{arc.from, *arc.address}];
   }
+  std::map<std::pair<Node, Node>, std::uint32_t> ranks;
   for (ArcIndex index = 0; index < arcs_.size(); ++index) {
-    const Arc& arc = arcs_[index];
-    // One of several parallel links can be listed by one end alone, for a moment.
-    if (!is_upgraded(arc.from) ||
-        (arc.address && uses[{arc.from, *arc.address}] == 1 && arcs_[arc.reverse].reverse != index))
-      continue;
-    const char* fault = nullptr;
+    Arc& arc = arcs_[index];
+    if (!is_upgraded(arc.from)) continue;
     if (!arc.address || uses[{arc.from, *arc.address}] > 1) {
-      fault = "the database shows no address of its own, and no /31 or /30 that both ends advertise";
-    } else if (arc.is_costed_out || arcs_[arc.reverse].is_costed_out) {
+      arc.alias = alias_of(routers_[arc.from].id, routers_[arc.to].id, ranks[{arc.from, arc.to}]++);
+    } else if (arcs_[arc.reverse].reverse != index) {
+      continue;  // One of several parallel links can be listed by one end alone, for a moment.
+    }
+    const char* fault = nullptr;
+    if (arc.is_costed_out || arcs_[arc.reverse].is_costed_out) {
       fault = "it has the largest cost";
-    } else if (!is_upgraded(arc.to) && advertisers(*arc.address).empty()) {
+    } else if (!arc.alias && !is_upgraded(arc.to) && advertisers(*arc.address).empty()) {
       fault = "nobody advertises its subnet";
     } else {
       interfaces_.push_back(index);

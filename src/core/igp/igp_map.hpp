@@ -17,6 +17,7 @@ class IgpMap {
   using ArcIndex = std::uint32_t;
 
   struct Router {
+    std::string id;
     std::string name;     // A valid label, and the same for every reader of the database.
     RouterId upgraded{};  // None: it is a stock router.
     bool is_overloaded = false;
@@ -38,6 +39,10 @@ class IgpMap {
     bool is_costed_out = false;
     bool is_unnumbered = false;
     std::string link;  // Its risk group. Parallel links between stock routers are one, as nobody can choose.
+    std::optional<IpPrefix> alias;  // Of an upgraded router's link that has no address of its own.
+
+    // As the end of a tunnel.
+    std::optional<IpPrefix> end() const { return alias ? alias : address; }
   };
 
   struct Advertiser {

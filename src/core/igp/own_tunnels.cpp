@@ -19,7 +19,7 @@ std::vector<Tunnel> tunnels_in(const IgpMap& map, std::set<RouterId> absent, Rou
 const IgpMap::Arc* arc_at(const TunnelEnd& end, const IgpMap& map) {
   if (!map.upgraded().contains(end.router)) return nullptr;
   for (const IgpMap::ArcIndex index : map.routers()[map.upgraded().at(end.router)].out) {
-    if (map.arcs()[index].address == end.address) return &map.arcs()[index];
+    if (map.arcs()[index].end() == end.address) return &map.arcs()[index];
   }
   return nullptr;
 }

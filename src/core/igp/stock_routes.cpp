@@ -18,13 +18,16 @@ void StockRoutes::aim_at_interface(ArcIndex interface) {
   const IgpMap::Arc& arc = map_.arcs()[interface];
   target_ = arc.from;
   entrance_ = arc.reverse;
-  search(map_.advertisers(arc.address.value_or(IpPrefix{})));
+  is_by_marker_ = arc.alias.has_value();
+  is_by_marker_ ? search({{{target_}}}) : search(map_.advertisers(arc.address.value_or(IpPrefix{})));
 }
+
+bool StockRoutes::is_at_entrance(Node node) const { return entrance_ && map_.arcs()[*entrance_].from == node; }
 
 // The neighbour on the addressed link has a connected route, which beats the IGP's.
 template <typename Visit>
 void StockRoutes::for_each_next_hop(Node node, const Visit& visit) const {
-  if (entrance_ && map_.arcs()[*entrance_].from == node) return visit(*entrance_);
+  if (is_at_entrance(node) && !is_by_marker_) return visit(*entrance_);
   if (states_[node].advertises) return;
   for (const ArcIndex index : map_.routers()[node].out) {
     const IgpMap::Arc& arc = map_.arcs()[index];
@@ -48,7 +51,7 @@ StockRoutes::Way StockRoutes::judge(Node node) const {
     const Way& rest = states_[arc.to].way;
     is_blocked |= arc.is_costed_out || !lets_pass(arc.to);
     way.cost = std::max(way.cost, arc.cost + rest.cost);
-    way.is_sideways |= arc.to == target_ ? index != entrance_ : rest.is_sideways;
+    way.is_sideways |= arc.to == target_ ? !is_at_entrance(node) : rest.is_sideways;
   });
   way.is_clear = way.cost > 0 && !is_blocked;
   return way;

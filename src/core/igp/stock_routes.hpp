@@ -13,7 +13,7 @@ class StockRoutes {
     Cost cost = 0;  // Of the dearest branch, up to the upgraded router.
     bool is_clear =
         false;  // Every branch gets there, across stock routers alone, and none that is being worked on.
-    bool is_sideways = false;  // Some branch arrives by another interface than the one addressed.
+    bool is_sideways = false;  // Some branch arrives from another neighbour than the one addressed.
   };
 
   explicit StockRoutes(const IgpMap& map) : map_(map), states_(map.routers().size()) {}
@@ -37,6 +37,7 @@ class StockRoutes {
 
   void search(std::span<const IgpMap::Advertiser> advertisers);
   Way judge(IgpMap::Node node) const;
+  bool is_at_entrance(IgpMap::Node node) const;
   bool lets_pass(IgpMap::Node node) const;
   template <typename Visit>
   void for_each_next_hop(IgpMap::Node node, const Visit& visit) const;
@@ -44,6 +45,7 @@ class StockRoutes {
   const IgpMap& map_;
   IgpMap::Node target_ = 0;
   std::optional<IgpMap::ArcIndex> entrance_;
+  bool is_by_marker_ = false;  // Then the entrance is only the way that is hoped for.
   std::vector<State> states_;  // By node.
   std::vector<IgpMap::Node> touched_;
   std::vector<IgpMap::Node> sources_;

@@ -121,7 +121,7 @@ std::vector<Candidate> prune(const IgpMap& map, const std::vector<Candidate>& ca
 
 TunnelEnd end_at(const IgpMap& map, ArcIndex interface, Cost cost) {
   const IgpMap::Arc& arc = map.arcs()[interface];
-  const IpPrefix address = arc.address.value_or(IpPrefix{});
+  const IpPrefix address = arc.end().value_or(IpPrefix{});
   // The largest cost would drain it.
   return {map.routers()[arc.from].upgraded, address, map.arcs()[arc.reverse].address.value_or(address),
           static_cast<std::uint32_t>(std::min<Cost>(cost, kMaxLinkCost - 1))};
@@ -165,7 +165,17 @@ std::vector<Tunnel> describe(const IgpMap& map, const std::vector<Candidate>& ke
 
 std::vector<Tunnel> choose_tunnels(const IgpMap& map, RouterId only) {
   StockRoutes routes(map);
-  std::vector<Candidate> kept = prune(map, all_candidates(map, routes), adjacent_routers(map, routes));
+  const std::vector<Candidate> all = all_candidates(map, routes);
+  const NodePairs adjacent = adjacent_routers(map, routes);
+  // Routers of 0.10.0 know only those between numbered links, so the others must not change that choice.
+  const auto has_alias = [&](const Candidate& candidate) {
+    return map.arcs()[candidate.interfaces[0]].alias || map.arcs()[candidate.interfaces[1]].alias;
+  };
+  std::vector<Candidate> numbered;
+  std::ranges::remove_copy_if(all, std::back_inserter(numbered), has_alias);
+  std::vector<Candidate> kept = prune(map, numbered, adjacent);
+  if (numbered.size() < all.size())
+    std::ranges::copy_if(prune(map, all, adjacent), std::back_inserter(kept), has_alias);
   if (only != RouterId::kNone) {
     const auto is_own = [&](ArcIndex interface) {
       return map.routers()[map.arcs()[interface].from].upgraded == only;

@@ -10,7 +10,7 @@ namespace plantain {
 
 struct TunnelEnd {
   RouterId router{};
-  IpPrefix address;        // As in IgpLink.
+  IpPrefix address;        // As in IgpLink, or an alias (rule I12).
   IpPrefix next_hop;       // The same for the far end of that physical link.
   std::uint32_t cost = 1;  // Of leaving from here.
 

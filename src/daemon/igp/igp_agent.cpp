@@ -50,6 +50,15 @@ std::vector<IpPrefix> devices_prefixes(const RouterConfig& config) {
   return covered;
 }
 
+// With the addresses that its datagrams bear.
+TunnelPort without_aliases(TunnelPort port, const IpPrefix& markers) {
+  auto& [near, far] = port.tunnel.ends;
+  port.address = on_the_wire(port.address, near.router, markers);
+  far.address.address = on_the_wire(far.address.address, far.router, markers);
+  if (port.far_end) port.far_end->address = on_the_wire(port.far_end->address, far.router, markers);
+  return port;
+}
+
 }  // namespace
 
 IgpAgent::IgpAgent(const RouterConfig& config, Listener listener)
@@ -120,9 +129,10 @@ StepThread::Rest IgpAgent::step() {
 
 void IgpAgent::send(const TunnelPorts::Outgoing& outgoing, const IpAddress& source) {
   const auto& [introduction, interface] = outgoing;
-  const Endpoint to{introduction.to, static_cast<std::uint16_t>(state_.udp_port + kIntroductionPortOffset)};
+  const IpPrefix& markers = state_.config.markers;
+  const Endpoint to{on_the_wire(introduction.to, introduction.receiver, markers), static_cast<std::uint16_t>(state_.udp_port + kIntroductionPortOffset)};
   if (const unsigned index = ::if_nametoindex(interface.c_str()))
-    socket_.send({to, {source, index}}, encode_introduction(introduction, keys_.front()));
+    socket_.send({to, {on_the_wire(source, self_, markers), index}}, encode_introduction(introduction, keys_.front()));
 }
 
 void IgpAgent::take_order(Instant now) {
@@ -159,7 +169,7 @@ IgpAgent::Choice IgpAgent::choose_on(const std::shared_ptr<const IgpMap>& map) {
   for (const std::string& area : reader_.other_areas())
     choice.unusable.push_back(fmt::format("{} is left out, since tunnels keep to {}", area, map->area()));
   choice.tunnels =
-      host_.locate(own_tunnels(*map, reader_.preferred_level(), choice.absent, self_), choice.unusable);
+      host_.locate(own_tunnels(*map, reader_.preferred_level(), choice.absent, self_), reader_.aliased_links(), choice.unusable);
   fit_to_interfaces(choice.tunnels, *map,
                     [](const std::string& name) { return ::if_nametoindex(name.c_str()); });
   return choice;
@@ -204,6 +214,7 @@ void IgpAgent::follow_prefixes() try {
 void IgpAgent::publish() {
   state_.with_spare_sources = probes_.passing();
   state_.ports = ports_->ports();
+  for (TunnelPort& port : state_.ports) port = without_aliases(std::move(port), state_.config.markers);
   state_.without_number = ports_->without_number();
   listener_(std::make_shared<const IgpState>(state_));
   log_changes(std::exchange(published_, state_), state_);

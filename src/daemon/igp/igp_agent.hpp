@@ -1,4 +1,4 @@
-// Makes a router's ports from its host's IGP (rules I1 to I11). It has a thread of its own, since FRR and the
+// Makes a router's ports from its host's IGP (rules I1 to I13). It has a thread of its own, since FRR and the
 // kernel can keep it waiting, and hands the control thread each new IgpState. Whatever goes wrong, it drains
 // the ports and says why, and so traffic stays with the IGP.
 #pragma once

@@ -48,7 +48,7 @@ IgpHost::Addresses IgpHost::addresses() {
 
 bool IgpHost::has_new_addresses() const { return addresses() != addresses_; }
 
-std::vector<LocalTunnel> IgpHost::locate(std::span<const Tunnel> tunnels,
+std::vector<LocalTunnel> IgpHost::locate(std::span<const Tunnel> tunnels, const AliasedLinks& aliased,
                                          std::vector<std::string>& unusable) {
   addresses_ = addresses();
   in_use_.clear();
@@ -56,6 +56,12 @@ std::vector<LocalTunnel> IgpHost::locate(std::span<const Tunnel> tunnels,
   std::set<IpPrefix> missing;
   for (const Tunnel& tunnel : tunnels) {
     const TunnelEnd& end = tunnel.ends[0];
+    if (const auto link = aliased.find(end.address); link != aliased.end()) {
+      located.push_back({tunnel, end.address.address, link->second.interface});
+      in_use_.insert(link->second.interface);
+      gateways_[link->second.interface] = link->second.address;
+      continue;
+    }
     const auto own = addresses_.lower_bound(end.address.address);
     if (own == addresses_.end() || !end.address.contains(own->first)) {
       missing.insert(end.address);
@@ -69,9 +75,10 @@ std::vector<LocalTunnel> IgpHost::locate(std::span<const Tunnel> tunnels,
     // An upgraded neighbour's may be unknown, and then a tunnel's far end is on the link itself.
     gateways_[own->second] = end.next_hop.length >= kWidestLinkSubnet ? other : IpAddress{};
   }
-  for (const IpPrefix& address : missing)
-    unusable.push_back(fmt::format("the database gives this router an address in {}, and the host has none",
-                                   to_string(address)));
+  for (const IpPrefix& address : missing) {
+    unusable.push_back(is_alias(address.address) ? "FRR shows no IPv4 neighbour on one of this router's unnumbered links" :
+        fmt::format("the database gives this router an address in {}, and the host has none", to_string(address)));
+  }
   return located;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/igp/tunnel_ports.hpp"
+#include "core/igp/unnumbered_links.hpp"
 #include "runtime/fib/capture_lease.hpp"
 #include "runtime/fib/device_lease.hpp"
 #include "runtime/fib/first_hops.hpp"
@@ -16,7 +17,7 @@ class IgpHost {
 
   // Those of `tunnels` whose addresses the host has. Adds a sentence to `unusable` for each address that it
   // lacks.
-  std::vector<LocalTunnel> locate(std::span<const Tunnel> tunnels, std::vector<std::string>& unusable);
+  std::vector<LocalTunnel> locate(std::span<const Tunnel> tunnels, const AliasedLinks& aliased, std::vector<std::string>& unusable);
   // Sets the host up for those last located, or mends that. Throws std::runtime_error, with why it cannot
   // carry them.
   void keep();

@@ -27,6 +27,7 @@ std::shared_ptr<const IgpMap> IgpReader::read(Instant now) try {
   std::string version = dialect.version(std::bind_front(&FrrTerminal::ask, &*terminal));
   if (version != version_ || now >= read_anyway_at_) {
     read_database(*terminal);
+    if (map_) read_adjacencies(*terminal);
     version_ = std::move(version);
     read_anyway_at_ = now + kLongestTrust;
   }
@@ -56,6 +57,18 @@ void IgpReader::read_database(FrrTerminal& terminal) {
   areas_ = std::move(used);
   map_ = std::make_shared<const IgpMap>(areas_[0], config_.markers);
   preferred_ = areas_.size() > 1 ? std::make_unique<const IgpMap>(areas_[1], config_.markers) : nullptr;
+}
+
+void IgpReader::read_adjacencies(FrrTerminal& terminal) {
+  std::optional<std::vector<IgpAdjacency>> adjacencies;
+  AliasedLinks aliased;
+  for (const IgpMap* const map : {map_.get(), preferred_.get()}) {
+    const auto has_alias = [](const IgpMap::Arc& arc) { return arc.alias.has_value(); };
+    if (map == nullptr || std::ranges::none_of(map->arcs(), has_alias)) continue;
+    if (!adjacencies) adjacencies = dialect_of(config_).adjacencies(std::bind_front(&FrrTerminal::ask, &terminal));
+    aliased.merge(deal_adjacencies(*map, self_, *adjacencies, aliased_));
+  }
+  if (std::exchange(aliased_, aliased) != aliased) map_ = std::make_shared<const IgpMap>(*map_);
 }
 
 }  // namespace plantain

@@ -3,7 +3,7 @@
 
 #include "common/base/time.hpp"
 #include "core/igp/frr_output.hpp"
-#include "core/igp/igp_map.hpp"
+#include "core/igp/unnumbered_links.hpp"
 #include "daemon/config/igp_config.hpp"
 #include "daemon/igp/frr_terminal.hpp"
 
@@ -19,9 +19,12 @@ class IgpReader {
   const IgpMap* preferred_level() const { return preferred_.get(); }
   // The names of the areas that are in the database and not in the map.
   const std::vector<std::string>& other_areas() const { return other_areas_; }
+  // It changes only together with the map.
+  const AliasedLinks& aliased_links() const { return aliased_; }
 
  private:
   void read_database(FrrTerminal& terminal);
+  void read_adjacencies(FrrTerminal& terminal);
 
   RouterId self_;
   IgpConfig config_;
@@ -32,6 +35,7 @@ class IgpReader {
   std::unique_ptr<const IgpMap> preferred_;
   std::shared_ptr<const IgpMap> map_;
   std::vector<std::string> other_areas_;
+  AliasedLinks aliased_;
 };
 
 }  // namespace plantain

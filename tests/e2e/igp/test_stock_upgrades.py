@@ -20,11 +20,12 @@ pytestmark = pytest.mark.root
 
 @pytest.fixture
 def make_network(tmp_path, bin_dir):
-    def make(links):
+    def make(links, protocol="ospf", unnumbered=()):
         (tmp_path / "map.json").write_text(json.dumps({
             "routers": [{"name": f"r{n}"} for n in sorted({end for link in links for end in link[:2]})],
             "links": [{"a": f"r{a}", "b": f"r{b}", "cost": cost} for a, b, cost in links]}))
-        network = stock.StockNetwork(model.Topology(tmp_path / "map.json"), "ospf", bin_dir, tmp_path, True)
+        network = stock.StockNetwork(model.Topology(tmp_path / "map.json"), protocol, bin_dir, tmp_path, True,
+                                     unnumbered)
         stack.enter_context(network.running())
         return network
     with contextlib.ExitStack() as stack:
@@ -34,7 +35,7 @@ def make_network(tmp_path, bin_dir):
 def upgrade(network, router, edit=lambda text: text):
     folder = network.frrs[router].folder
     (folder / "network.keys").write_text(f"[[key]]\nid = 1\nsecret = '{stock.SECRET}'")
-    run_from_page(network, router, "The box", id=router + 1, protocol="ospf",
+    run_from_page(network, router, "The box", id=router + 1, protocol=network.protocol,
                   prefix=f"{stock.customer_address(stock.CARRIED, router, 0)}/28")
     (folder / "router.toml").write_text(edit((folder / "router.toml").read_text()))
     network.start_plantaind(router)
