@@ -14,7 +14,8 @@ TOO_LATE_S = 0.5  # such a packet may count as lost
 
 class Stream:
     def __init__(self, network: StockNetwork, kind: str, source: int, destination: int,
-                 size: int = 100, flows: int = FLOWS) -> None:
+                 size: int = 100, flows: int = FLOWS, hosts: int = 1) -> None:
+        """The source must have the addresses of so many hosts."""
         self.size = size
         self.sent_at: list[float] = []
         self.delays: dict[int, float] = {}  # by number
@@ -26,6 +27,8 @@ class Stream:
         self._sink.bind((customer_address(kind, destination), 0))
         with network.customers[source].entered():
             self._flows = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(flows)]
+        for number, flow in enumerate(self._flows):
+            flow.bind((customer_address(kind, source, 2 + number % hosts), 0))
 
     def send(self) -> None:
         number = len(self.sent_at)

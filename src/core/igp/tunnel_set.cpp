@@ -156,6 +156,8 @@ std::vector<Tunnel> describe(const IgpMap& map, const std::vector<Candidate>& ke
       cross(ends[end]);
       std::ranges::for_each(crossed[ends[1 - end]][ends[end]], cross);
     }
+    absl::btree_set<Node> left;
+    for (const ArcIndex index : crossed[ends[1]][ends[0]]) tunnel.forks |= !left.insert(map.arcs()[index].from).second;
     tunnels.push_back(std::move(tunnel));
   }
   return tunnels;
@@ -195,7 +197,7 @@ Graph graph_of(const IgpMap& map, std::span<const Tunnel> tunnels) {
   std::vector<Link> links;
   std::map<Address, Cost> costs;
   StatedLabels labels;
-  for (const auto& [ends, physical_links, stock_routers] : tunnels) {
+  for (const auto& [ends, physical_links, stock_routers, forks] : tunnels) {
     if (std::max(ports[ends[0].router], ports[ends[1].router]) == kPortSlots - 1) continue;
     const auto take_port = [&](const TunnelEnd& end) {
       const Address port{end.router, static_cast<PortNumber>(++ports[end.router])};

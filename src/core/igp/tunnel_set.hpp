@@ -23,6 +23,7 @@ struct Tunnel {
   // What it may cross in either direction, each once, in the order in which it is met from the first end.
   std::vector<std::string> links;
   std::vector<std::string> stock_routers;
+  bool forks = false;  // Some stock router has several next hops for it, from the first end.
 
   bool operator==(const Tunnel&) const = default;
 };

@@ -87,6 +87,14 @@ void IgpAgent::note_routes(std::shared_ptr<const RouteTable> routes) {
   thread_.wake();
 }
 
+void IgpAgent::note_loads(const LoadReport& loads) {
+  std::set<PortNumber> full;
+  for (const LinkPrice& link : loads) {
+    if (link.is_full) full.insert(link.port);
+  }
+  new_full_ports_.put(std::move(full));
+}
+
 void IgpAgent::show_life(Duration workers_overdue, Instant now) {
   // Early, if the thread is awake anyway.
   if (now < renew_at_ - kRenewalInterval / 4) return;
@@ -107,6 +115,7 @@ StepThread::Rest IgpAgent::step() {
   if (now >= poll_at_) {
     follow_igp(now);
     follow_prefixes();
+    follow_loads(now);
   }
   const std::span<const ReceivedMessage> messages = socket_.receive(batch_);
   for (const ReceivedMessage& message : messages) {
@@ -120,7 +129,7 @@ StepThread::Rest IgpAgent::step() {
   const bool has_new_ports = ports_->take_news();
   if (has_new_ports) probes_.follow(ports_->ports());
   const std::vector<SourceProbes::Probe> probes = probes_.advance(state_.spare, now);
-  if (probes_.take_news() || has_new_ports || state_.moved != published_.moved) publish();
+  if (probes_.take_news() || has_new_ports || state_.moved != published_.moved || state_.is_detour != published_.is_detour) publish();
   for (const TunnelPorts::Outgoing& each : outgoing) send(each, each.introduction.from);
   for (const SourceProbes::Probe& probe : probes) send(probe, probe.source);
   if (messages.size() == batch_.capacity()) return {now + kRestFromFlood};
@@ -187,7 +196,7 @@ void IgpAgent::follow_igp(Instant now) try {
   host_.find_backbone(*map, self_, state_.config.markers);
   if (!has_news && state_.map) return;
   if (std::exchange(state_.map, map) != map) {
-    state_.is_detour = std::make_shared<DetourTest>(IgpDetours(*map, self_));
+    state_.is_detour = nullptr;
     state_.spare = spare_addresses(state_.config.markers, *map);
   }
   state_.unusable = choice_.unusable;
@@ -209,6 +218,21 @@ void IgpAgent::follow_prefixes() try {
   state_.moved = prefixes_.moved();
 } catch (const std::runtime_error& error) {
   spdlog::debug("igp: {}", error.what());
+}
+
+void IgpAgent::follow_loads(Instant now) {
+  if (const auto news = new_full_ports_.take()) full_ports_ = std::move(*news);
+  if (!state_.map) return;
+  state_.too_narrow = narrow_.review(state_.ports, state_.with_spare_sources, full_ports_, now);
+  std::set<RouterId> behind;
+  for (const auto& [id, node] : state_.map->upgraded()) {
+    if (routes_ && reaches(*routes_, id) && state_.too_narrow.contains((*routes_)[raw(id)].port)) behind.insert(id);
+  }
+  if (std::exchange(behind_narrow_, behind) == behind && state_.is_detour) return;
+  state_.is_detour = std::make_shared<DetourTest>(
+      [detours = IgpDetours(*state_.map, self_), behind](const IpPrefix& prefix, RouterId owner) {
+        return behind.contains(owner) || detours(prefix, owner);
+      });
 }
 
 void IgpAgent::publish() {

@@ -4,6 +4,8 @@
 #pragma once
 
 #include "core/forward/forwarding_table.hpp"
+#include "core/igp/narrow_tunnels.hpp"
+#include "core/wire/load_report.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/igp/igp_host.hpp"
 #include "daemon/igp/igp_reader.hpp"
@@ -23,6 +25,7 @@ class IgpAgent {
   IgpAgent(const RouterConfig& config, Listener listener);
   void reconfigure(const RouterConfig& config);
   void note_routes(std::shared_ptr<const RouteTable> routes);
+  void note_loads(const LoadReport& loads);
 
   // For the control thread, at each turn. Traffic is captured only while this is called, with the workers on
   // time.
@@ -50,6 +53,7 @@ class IgpAgent {
   void take_routes(Instant now);
   void follow_igp(Instant now);
   void follow_prefixes();
+  void follow_loads(Instant now);
   void send(const TunnelPorts::Outgoing& outgoing, const IpAddress& source);
   void publish();
 
@@ -60,12 +64,16 @@ class IgpAgent {
   IgpHost host_;
   LatestBox<Order> new_order_;
   LatestBox<std::shared_ptr<const RouteTable>> new_routes_;
+  LatestBox<std::set<PortNumber>> new_full_ports_;
   Instant renew_at_{};  // The control thread's.
 
   std::vector<SharedKey> keys_;
   std::shared_ptr<const RouteTable> routes_;
   MovedPrefixes prefixes_;
   SourceProbes probes_;
+  std::set<PortNumber> full_ports_;
+  NarrowTunnels narrow_;
+  std::set<RouterId> behind_narrow_;
   IgpState state_;
   IgpState published_;
   IgpReader reader_;

@@ -35,6 +35,7 @@ struct IgpState {
   std::size_t without_number = 0;
   AddressRun spare;
   std::set<PortNumber> with_spare_sources;
+  std::set<PortNumber> too_narrow;  // Rule I13.
   std::set<IpPrefix> moved;  // Of this router's prefixes.
 };
 

@@ -163,6 +163,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   watch_workers();
   succession_.keep(customers_.device().get(), data_.all_read_until(), now_);
   if (igp_agent_) igp_agent_->show_life(data_.overdue(now_), now_);
+  if (igp_agent_ && at_beat) igp_agent_->note_loads(plane_.load_report());
   underlay_.begin_turn(now_, at_beat);
   read_datagrams(ready, at_beat);
   if (ready == 0 && now_ < std::min(plane_.next_wake(), next_look)) return sockets_.flush();

@@ -2,7 +2,7 @@
 import pytest
 
 from routers import wait_for
-from test_stock_routers import FIRST, SECOND, stock, traffic
+from test_stock_routers import FIRST, SECOND, is_carried, stock, traffic
 from test_stock_upgrades import make_network, shares_of, start
 
 pytestmark = pytest.mark.root
@@ -44,3 +44,26 @@ def test_a_tunnel_keeps_to_its_own_address_while_a_stock_router_refuses_others(s
     assert shares_of(network, FIRST)["pl0"] > 0.95
     network.run_in(3, admit)
     wait_for(lambda: spare_sources(network) == [255], "their return")
+
+
+def test_a_tunnel_that_fills_one_of_equal_links_behind_a_filter_leaves_its_traffic_to_the_igp(start):
+    """13 hosts send 5 Mbit/s over four links of 4, which a stock router chooses by addresses."""
+    network = start(BUNDLE)
+    network.run_in(2, "sysctl -w net.ipv4.fib_multipath_hash_policy=0")
+    network.run_in(2, "nft -f -", FILTER)
+    for link in range(4):
+        network.run_in(2, f"tc qdisc add dev e{link} root tbf rate 4mbit burst 10k latency 30ms")
+    with network.customers[FIRST].entered():
+        for host in range(3, 15):
+            stock.command(f"ip address add {stock.customer_address(stock.CARRIED, FIRST, host)}/28 dev cust1")
+    wait_for(lambda: spare_sources(network) == [0] and is_carried(network), "the refusal to be noticed")
+
+    def lost(pps, seconds):
+        stream = traffic.Stream(network, stock.CARRIED, FIRST, SECOND, 1000, hosts=13)
+        traffic.play([stream], pps, seconds)
+        return stream.lost()
+    assert lost(200, 3) == 0 and is_carried(network)
+    wait_for(lambda: lost(600, 6) == 0, "all to arrive", timeout=40)
+    assert "the IGP has its traffic" in network.plantain(FIRST, "show", "igp").stdout
+    network.run_in(2, "nft delete table edge")
+    wait_for(lambda: is_carried(network), "the tunnel to take it back")

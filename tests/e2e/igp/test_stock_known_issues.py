@@ -2,10 +2,8 @@
 import pytest
 
 from known_issues import expect_owed, known_issue
-from routers import wait_for
-from test_spare_sources import BUNDLE, FILTER, spare_sources
 from test_stock_routers import FIRST, SECOND, stock, traffic
-from test_stock_upgrades import make_network, shares_of, start
+from test_stock_upgrades import make_network, start
 
 pytestmark = pytest.mark.root
 __all__ = ["make_network", "start"]
@@ -21,13 +19,3 @@ def test_a_large_flow_that_fills_one_of_four_equal_links_spares_most_other_flows
     traffic.play([small, large, large], 500, 5)
     hurt = {number % 64 for number in range(1000, 2500) if number not in small.delays}
     expect_owed(len(hurt) > 0.6 * 64, False, True)
-
-
-@known_issue("the tunnel has one pair of addresses")
-def test_a_tunnel_shares_equal_links_that_are_chosen_by_addresses_behind_a_filter(start):
-    network = start(BUNDLE)
-    network.run_in(2, "sysctl -w net.ipv4.fib_multipath_hash_policy=0")
-    network.run_in(2, "nft -f -", FILTER)
-    wait_for(lambda: spare_sources(network) == [0], "the refusal to be noticed")
-    shares = shares_of(network, 2)
-    expect_owed(max(shares[f"e{link}"] for link in range(4)) > 0.9, False, True)
