@@ -13,6 +13,7 @@ constexpr int kFlows = 40'000;
 // Routers 1, 2 and 3 in a line. Each of the first two has ports 1 to 4 to the next.
 Graph two_bundles() {
   std::vector<Link> links;
+  links.reserve(8);
   for (int link = 0; link < 8; ++link) {
     links.push_back({{RouterId(1 + link / 4), PortNumber(1 + link % 4)},
                      {RouterId(2 + link / 4), PortNumber(5 + link % 4)}});

@@ -61,7 +61,8 @@ TEST(UnnumberedLinks, EndTunnelsThatCrossTheShortestRoutesToEachMarker) {
         const auto first = std::ranges::find(map.arcs(), tunnel.ends[end].address, &IgpMap::Arc::end)->to;
         const RouterIndex last = router_index(tunnel.ends[1 - end].router);
         for (RouterIndex each = 0; each < drawn.modes.size(); ++each) {
-          if (each != last && trees[first][each].distance + trees[each][last].distance == trees[first][last].distance)
+          if (each != last &&
+              trees[first][each].distance + trees[each][last].distance == trees[first][last].distance)
             crossed.insert(drawn.topology.routers()[each].name);
         }
       }
@@ -89,7 +90,8 @@ struct Triplets : testing::Test {
       names.push_back(links.at(alias_of(area.routers[0].id, area.routers[1].id, rank)).interface);
     return names;
   }
-  IgpAdjacency on(const char* interface, std::vector<std::uint32_t> costs = {}, std::uint32_t address = 9) const {
+  IgpAdjacency on(const char* interface, std::vector<std::uint32_t> costs = {},
+                  std::uint32_t address = 9) const {
     return {area.routers[1].id, interface, ipv4_address(address), std::move(costs)};
   }
 
@@ -101,9 +103,11 @@ struct Triplets : testing::Test {
 TEST_F(Triplets, EachHasATunnelThatBothEndsWant) {
   unnumber(area);
   std::set<IpPrefix> ends;
-  for (const Tunnel& tunnel : choose_tunnels({area, kPlannedMarkers}, router_id(0))) ends.insert(tunnel.ends[0].address);
+  for (const Tunnel& tunnel : choose_tunnels({area, kPlannedMarkers}, router_id(0)))
+    ends.insert(tunnel.ends[0].address);
   EXPECT_EQ(ends.size(), 3U);
-  for (const Tunnel& tunnel : choose_tunnels({area, kPlannedMarkers}, router_id(2))) ends.erase(tunnel.ends[1].address);
+  for (const Tunnel& tunnel : choose_tunnels({area, kPlannedMarkers}, router_id(2)))
+    ends.erase(tunnel.ends[1].address);
   EXPECT_TRUE(ends.empty());
 }
 
@@ -118,7 +122,8 @@ TEST_F(Triplets, TakeTheInterfacesOfTheirCostsAndNoNumberedOne) {
   unnumber(area, 2);
   area.routers[0].links[0].cost = 5;
   const std::uint32_t numbered = ipv4_number(area.routers[1].links[1].address.value_or(IpPrefix{}).address);
-  EXPECT_THAT(deal({on("numbered", {1}, numbered), on("dear", {5}), on("cheap", {1})}), ElementsAre("cheap", "dear"));
+  EXPECT_THAT(deal({on("numbered", {1}, numbered), on("dear", {5}), on("cheap", {1})}),
+              ElementsAre("cheap", "dear"));
 }
 
 // 0.10.0 ends no tunnel at them, as if they were LANs.
@@ -130,7 +135,10 @@ TEST(UnnumberedLinks, LeaveTheOtherTunnelsAsTheLastReleaseChoosesThem) {
     std::erase_if(tunnels, has_alias);
     for (IgpRouter& router : drawn.area.routers) {
       for (IgpLink& link : router.links) {
-        if (!link.address) link = {.to = std::min(router.id, link.to) + std::max(router.id, link.to), .cost = link.cost, .is_lan = true};
+        if (!link.address)
+          link = {.to = std::min(router.id, link.to) + std::max(router.id, link.to),
+                  .cost = link.cost,
+                  .is_lan = true};
       }
     }
     const std::vector<Tunnel> old = choose_tunnels(drawn.map());

@@ -123,6 +123,51 @@ TEST(Lag, AFullLinkThatIsNoneCarriesAsMuchAsFromOnePort) {
   }
 }
 
+TEST(Lag, AFairQueueIsNotTakenForOneForGood) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    Lag lag(seed);
+    lag.set_both({.mbps = 10, .is_fair = true});
+    lag.offer(12, 15s, 300);
+    EXPECT_GT(lag.carry(12, 15s, 300), 0.7) << seed;  // With strands it is 0.635.
+  }
+}
+
+// The large flow fits no member. Plain hashing would lose the share of the small ones that is on its member.
+TEST(Lag, ALargeFlowCostsTheSmallOnesLessThanPlainHashing) {
+  for (const double members_mbps : {2.5, 4.0, 6.0}) {
+    for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+      Lag lag(seed, StrandUse::kAlways);
+      lag.bundle(4, 0ms, 50ms);
+      for (Fibre& member : lag.ends[0].fibre.members) member.mbps = members_mbps;
+      lag.flows = 64;
+      lag.share_of_first_flow = 2.0 / 3;
+      const Instant from = lag.now + 2s;
+      lag.carry(12, 8s, 1000);
+      std::array<double, 2> sent{};
+      std::array<double, 2> delivered{};
+      for (const TwoEnds::Packet& packet : lag.packets) {
+        sent.at(packet.flow == 0) += packet.sent >= from;
+        delivered.at(packet.flow == 0) += packet.sent >= from && packet.arrivals > 0;
+      }
+      const double plain = members_mbps / 9;  // Of what is offered to that member.
+      EXPECT_GT(delivered[0] / sent[0], 0.75 + plain / 4) << members_mbps << ' ' << seed;
+      EXPECT_GT((delivered[0] + delivered[1]) / (sent[0] + sent[1]), (3 + members_mbps) / 12 - 0.02);
+    }
+  }
+}
+
+TEST(Lag, OneFlowThatGainsNothingDoesNotKeepLaterOnesFromTheMembers) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Lag lag(seed);
+    lag.bundle(4, 0ms);
+    lag.flows = 1;
+    lag.offer(22, 15s);
+    lag.flows = 640;
+    lag.offer(48, 3s);  // For the pace to rise.
+    EXPECT_EQ(lag.carry(48, 3s), 1) << seed;
+  }
+}
+
 TEST(Lag, AFirewallThatComesLaterEndsTheStrands) {
   Lag lag(1);
   lag.bundle(4, 0ms);

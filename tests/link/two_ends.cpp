@@ -163,6 +163,7 @@ void TwoEnds::send_by(unsigned worker, std::size_t size, std::uint8_t tos, int f
   unqueued_[from].push_back(packets.size());
   packets.push_back({.sent = now, .tos = tos, .size = size, .from = from, .worker = worker});
   if (flows > 1) packets.back().flow = random.below(flows);
+  if (share_of_first_flow > 0 && random.chance(share_of_first_flow)) packets.back().flow = 0;
   if (now >= ends[from].paused_until) enqueue_packets(from);
 }
 
@@ -176,6 +177,8 @@ void TwoEnds::queue(std::uint32_t number) {
   const std::uint8_t tos = packets[number].tos;
   Bytes payload(size, static_cast<std::uint8_t>(number));
   store(payload.data(), number);
+  // Where queues look for a flow, in either IP version.
+  if (share_of_first_flow > 0) std::fill_n(&payload.at(8), 36, packets[number].flow);
   Record record{{.size = static_cast<std::uint16_t>(sizeof(RecordHeader) + size)}, {}, payload};
   End& end = ends[packets[number].from];
   Links& worker = end.workers[packets[number].worker];

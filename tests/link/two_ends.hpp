@@ -140,7 +140,8 @@ class TwoEnds {
   std::vector<Packet> packets;
   // What is taken back has no other way, and is sent again.
   bool is_only_way = true;
-  std::uint64_t flows = 1;  // That packets are drawn from.
+  std::uint64_t flows = 1;         // That packets are drawn from.
+  double share_of_first_flow = 0;  // Beyond that.
   // How long a report takes by another way. Without it there is none.
   std::optional<Duration> detour;
   // Under each (end, key, kind, counter), a hash of the body. Two different datagrams there would share a

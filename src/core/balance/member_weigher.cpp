@@ -30,7 +30,8 @@ constexpr Duration kDoublingTime = 30s;
 void MemberWeigher::Member::note(const LinkReading& reading, Instant now) {
   const Count count{now, reading.delivered_bytes, reading.undelivered_bytes + reading.refused_bytes,
                     reading.refused_bytes};
-  if (reading.stated_rate != stated_rate) *this = {.stated_rate = reading.stated_rate, .rate = reading.stated_rate};
+  if (reading.stated_rate != stated_rate)
+    *this = {.stated_rate = reading.stated_rate, .rate = reading.stated_rate};
   const Count before = std::exchange(last, count);
   const bool has_gap = count.delivered < before.delivered || now > before.at + 1s;
   if (has_gap || now > full_at + kSpellGap) {
@@ -79,7 +80,10 @@ double MemberWeigher::relief_for(Member& member, Members all, Instant now) {
   const bool gives_more = is_losing && has_room && now >= member.held_until;
   const double least = member.rate / rates * (gives_more ? kLeastPartOfDue : 1);
   if (share < kRateError * least) return 1;
-  const double aim = std::max(kAimedLoad, has_room ? std::min(offered / rates, 0.95) : 0) * member.delivered;
+  // As full as the bundle, as far as that is known.
+  const double aim = std::isinf(rates)
+                         ? std::min(kAimedLoad * member.delivered, offered / static_cast<double>(all.size()))
+                         : member.rate * offered / rates;
   const double next = std::max(share * std::clamp(aim / member.offered, kDeepestStep, 0.95), least);
   member.aim = member.offered * next / share;
   return next / (1 - next) / (share / (1 - share));
@@ -102,7 +106,8 @@ void MemberWeigher::review(Ports bundle, absl::FunctionRef<LinkReading(PortNumbe
   if (now > full_at + kWeightMemory) {
     for (Member* member : all) {
       member->rate = member->stated_rate;
-      member->factor = std::min(member->factor * std::exp2(passed / 1.0s / (kDoublingTime / 1.0s)), 1.0);
+      member->factor =
+          std::min<double>(member->factor * std::exp2(passed / 1.0s / (kDoublingTime / 1.0s)), 1.0);
     }
     return;
   }

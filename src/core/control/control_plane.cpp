@@ -84,8 +84,8 @@ struct ControlPlane::Parts {
     };
     const bool has_delays = own_delays.advance(link_state.settings(), delays.are_wanted(), round_trip, now);
     link_state.measure_delays(delays.are_wanted());
-    const bool has_weights =
-        bundles.weigh(link_state.settings(), [this](PortNumber port) { return shell.link_figures(port); }, now);
+    const bool has_weights = bundles.weigh(
+        link_state.settings(), [this](PortNumber port) { return shell.link_figures(port); }, now);
     if (!has_loads && !has_news && !has_delays && !has_weights && !has_moves_to_report()) return;
     AdvertContent content = encode_load_report(load.report());
     add_overrun_report(content, advisor.report());

@@ -15,7 +15,8 @@ class NarrowTunnels {
   static constexpr Duration kLongestHold = 1h;
 
   // A few times a second. Returns the ports whose traffic is to be left to the IGP.
-  std::set<PortNumber> review(std::span<const TunnelPort> ports, const std::set<PortNumber>& with_spare_sources,
+  std::set<PortNumber> review(std::span<const TunnelPort> ports,
+                              const std::set<PortNumber>& with_spare_sources,
                               const std::set<PortNumber>& full, Instant now);
 
  private:

@@ -22,7 +22,9 @@ void StockRoutes::aim_at_interface(ArcIndex interface) {
   is_by_marker_ ? search({{{target_}}}) : search(map_.advertisers(arc.address.value_or(IpPrefix{})));
 }
 
-bool StockRoutes::is_at_entrance(Node node) const { return entrance_ && map_.arcs()[*entrance_].from == node; }
+bool StockRoutes::is_at_entrance(Node node) const {
+  return entrance_ && map_.arcs()[*entrance_].from == node;
+}
 
 // The neighbour on the addressed link has a connected route, which beats the IGP's.
 template <typename Visit>

@@ -157,7 +157,8 @@ std::vector<Tunnel> describe(const IgpMap& map, const std::vector<Candidate>& ke
       std::ranges::for_each(crossed[ends[1 - end]][ends[end]], cross);
     }
     absl::btree_set<Node> left;
-    for (const ArcIndex index : crossed[ends[1]][ends[0]]) tunnel.forks |= !left.insert(map.arcs()[index].from).second;
+    for (const ArcIndex index : crossed[ends[1]][ends[0]])
+      tunnel.forks |= !left.insert(map.arcs()[index].from).second;
     tunnels.push_back(std::move(tunnel));
   }
   return tunnels;

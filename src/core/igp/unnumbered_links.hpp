@@ -1,5 +1,6 @@
-// A link with no address of its own ends tunnels at its router's marker (rule I12). Several may share that, so
-// each end is known by an alias: an address in 0.0.0.0/8, which every reader of the database derives alike.
+// A link with no address of its own ends tunnels at its router's marker (rule I12). Several may share that,
+// so each end is known by an alias: an address in 0.0.0.0/8, which every reader of the database derives
+// alike.
 #pragma once
 
 #include "core/igp/tunnel_set.hpp"

@@ -143,11 +143,14 @@ bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
     due_ = {};
     return false;
   }
-  if (!queue.is_guarded) return true;
+  const bool must_yield = queue.spares_small_flows &&
+                          queue.large_flows.include(record.payload, context_.now) &&
+                          queue.stream.queue_delay(context_.now) > Pie::target_for(kSlowestLink);
+  if (!queue.is_guarded && !must_yield) return true;
   const bool is_light = queue.light_share.fits(
       queue.light_flows.include(record.payload, queue.stream.queue_delay(context_.now), context_.now),
       record.header.size, queue.stream.bundler().bytes_closed() - queue.stream.queued_bytes());
-  const QueueVerdict verdict = (is_light ? queue.is_closed : queue.is_overfull)
+  const QueueVerdict verdict = must_yield || (is_light ? queue.is_closed : queue.is_overfull)
                                    ? QueueVerdict::kDrop
                                    : queue.pie.judge(queue.stream.queued_bytes() + queue.bytes_elsewhere,
                                                      (tos & kEcnBits) != 0, is_light);

@@ -48,7 +48,8 @@ class DataLink {
   // Null if the queue has no room for the record. It may mark the record instead.
   ClassQueue* queue_for(Record& record, std::uint8_t tos) {
     ClassQueue& queue = queues_.of(class_of(tos));
-    return (queue.is_guarded || is_shedding()) && !may_join(queue, record, tos) ? nullptr : &queue;
+    const bool is_judged = queue.is_guarded || queue.spares_small_flows || is_shedding();
+    return is_judged && !may_join(queue, record, tos) ? nullptr : &queue;
   }
   // For a record that shares the fate of an earlier one, whatever room there is now.
   ClassQueue* queue_as_before(const Record& record, std::uint8_t tos, bool was_queued) {

@@ -19,7 +19,8 @@ void TopologyViews::take_members(std::uint64_t flow_hash, nlohmann::json& path) 
       continue;
     const Bundle bundle = bundle_of(graph, edge, members);
     if (bundle.size() == 1) continue;
-    const BundleTable flooded(graph, graph.shape->edges()[edge].from, [&](PortNumber port) { return weight_of(port, entry->second.weights); });
+    const BundleTable flooded(graph, graph.shape->edges()[edge].from,
+                              [&](PortNumber port) { return weight_of(port, entry->second.weights); });
     const BundleTable* own = named.router == self() ? snapshot_.table->bundles.get() : nullptr;
     hop["port"] = raw((own != nullptr ? *own : flooded).member_for(flow_hash, named.port, members));
     for (const EdgeIndex member : bundle) hop["bundle"].push_back(raw(graph.shape->edges()[member].port));

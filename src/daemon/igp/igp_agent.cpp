@@ -129,7 +129,9 @@ StepThread::Rest IgpAgent::step() {
   const bool has_new_ports = ports_->take_news();
   if (has_new_ports) probes_.follow(ports_->ports());
   const std::vector<SourceProbes::Probe> probes = probes_.advance(state_.spare, now);
-  if (probes_.take_news() || has_new_ports || state_.moved != published_.moved || state_.is_detour != published_.is_detour) publish();
+  if (probes_.take_news() || has_new_ports || state_.moved != published_.moved ||
+      state_.is_detour != published_.is_detour)
+    publish();
   for (const TunnelPorts::Outgoing& each : outgoing) send(each, each.introduction.from);
   for (const SourceProbes::Probe& probe : probes) send(probe, probe.source);
   if (messages.size() == batch_.capacity()) return {now + kRestFromFlood};
@@ -139,9 +141,11 @@ StepThread::Rest IgpAgent::step() {
 void IgpAgent::send(const TunnelPorts::Outgoing& outgoing, const IpAddress& source) {
   const auto& [introduction, interface] = outgoing;
   const IpPrefix& markers = state_.config.markers;
-  const Endpoint to{on_the_wire(introduction.to, introduction.receiver, markers), static_cast<std::uint16_t>(state_.udp_port + kIntroductionPortOffset)};
+  const Endpoint to{on_the_wire(introduction.to, introduction.receiver, markers),
+                    static_cast<std::uint16_t>(state_.udp_port + kIntroductionPortOffset)};
   if (const unsigned index = ::if_nametoindex(interface.c_str()))
-    socket_.send({to, {on_the_wire(source, self_, markers), index}}, encode_introduction(introduction, keys_.front()));
+    socket_.send({to, {on_the_wire(source, self_, markers), index}},
+                 encode_introduction(introduction, keys_.front()));
 }
 
 void IgpAgent::take_order(Instant now) {
@@ -177,8 +181,8 @@ IgpAgent::Choice IgpAgent::choose_on(const std::shared_ptr<const IgpMap>& map) {
   Choice choice{map, absent_from(*map), map->unusable()};
   for (const std::string& area : reader_.other_areas())
     choice.unusable.push_back(fmt::format("{} is left out, since tunnels keep to {}", area, map->area()));
-  choice.tunnels =
-      host_.locate(own_tunnels(*map, reader_.preferred_level(), choice.absent, self_), reader_.aliased_links(), choice.unusable);
+  choice.tunnels = host_.locate(own_tunnels(*map, reader_.preferred_level(), choice.absent, self_),
+                                reader_.aliased_links(), choice.unusable);
   fit_to_interfaces(choice.tunnels, *map,
                     [](const std::string& name) { return ::if_nametoindex(name.c_str()); });
   return choice;
@@ -226,7 +230,8 @@ void IgpAgent::follow_loads(Instant now) {
   state_.too_narrow = narrow_.review(state_.ports, state_.with_spare_sources, full_ports_, now);
   std::set<RouterId> behind;
   for (const auto& [id, node] : state_.map->upgraded()) {
-    if (routes_ && reaches(*routes_, id) && state_.too_narrow.contains((*routes_)[raw(id)].port)) behind.insert(id);
+    if (routes_ && reaches(*routes_, id) && state_.too_narrow.contains((*routes_)[raw(id)].port))
+      behind.insert(id);
   }
   if (std::exchange(behind_narrow_, behind) == behind && state_.is_detour) return;
   state_.is_detour = std::make_shared<DetourTest>(

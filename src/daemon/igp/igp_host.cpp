@@ -76,8 +76,11 @@ std::vector<LocalTunnel> IgpHost::locate(std::span<const Tunnel> tunnels, const 
     gateways_[own->second] = end.next_hop.length >= kWidestLinkSubnet ? other : IpAddress{};
   }
   for (const IpPrefix& address : missing) {
-    unusable.push_back(is_alias(address.address) ? "FRR shows no IPv4 neighbour on one of this router's unnumbered links" :
-        fmt::format("the database gives this router an address in {}, and the host has none", to_string(address)));
+    unusable.push_back(
+        is_alias(address.address)
+            ? "FRR shows no IPv4 neighbour on one of this router's unnumbered links"
+            : fmt::format("the database gives this router an address in {}, and the host has none",
+                          to_string(address)));
   }
   return located;
 }

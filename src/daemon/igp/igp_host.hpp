@@ -17,7 +17,8 @@ class IgpHost {
 
   // Those of `tunnels` whose addresses the host has. Adds a sentence to `unusable` for each address that it
   // lacks.
-  std::vector<LocalTunnel> locate(std::span<const Tunnel> tunnels, const AliasedLinks& aliased, std::vector<std::string>& unusable);
+  std::vector<LocalTunnel> locate(std::span<const Tunnel> tunnels, const AliasedLinks& aliased,
+                                  std::vector<std::string>& unusable);
   // Sets the host up for those last located, or mends that. Throws std::runtime_error, with why it cannot
   // carry them.
   void keep();

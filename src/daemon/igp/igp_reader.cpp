@@ -65,7 +65,8 @@ void IgpReader::read_adjacencies(FrrTerminal& terminal) {
   for (const IgpMap* const map : {map_.get(), preferred_.get()}) {
     const auto has_alias = [](const IgpMap::Arc& arc) { return arc.alias.has_value(); };
     if (map == nullptr || std::ranges::none_of(map->arcs(), has_alias)) continue;
-    if (!adjacencies) adjacencies = dialect_of(config_).adjacencies(std::bind_front(&FrrTerminal::ask, &terminal));
+    if (!adjacencies)
+      adjacencies = dialect_of(config_).adjacencies(std::bind_front(&FrrTerminal::ask, &terminal));
     aliased.merge(deal_adjacencies(*map, self_, *adjacencies, aliased_));
   }
   if (std::exchange(aliased_, aliased) != aliased) map_ = std::make_shared<const IgpMap>(*map_);

@@ -32,7 +32,8 @@ std::set<std::string> complaints_of(const IgpState& state) {
   if (state.without_number > 0)
     all.insert(fmt::format("{} tunnels wait for a free port number", state.without_number));
   for (const PortNumber port : state.too_narrow)
-    all.insert(fmt::format("port {} was full with no spare sources, so the IGP has its traffic for now", raw(port)));
+    all.insert(
+        fmt::format("port {} was full with no spare sources, so the IGP has its traffic for now", raw(port)));
   for (const IpPrefix& prefix : state.moved | std::views::take(kMostPrefixesNamed))
     all.insert(
         fmt::format("{} is left to the IGP, since no circuit of this router leads there", to_string(prefix)));

@@ -36,7 +36,7 @@ struct IgpState {
   AddressRun spare;
   std::set<PortNumber> with_spare_sources;
   std::set<PortNumber> too_narrow;  // Rule I13.
-  std::set<IpPrefix> moved;  // Of this router's prefixes.
+  std::set<IpPrefix> moved;         // Of this router's prefixes.
 };
 
 void log_changes(const IgpState& before, const IgpState& after);

@@ -204,6 +204,7 @@ Topology draw_topology(Random& random, std::optional<std::size_t> routers) {
 Topology draw_bundles(Random& random, const Topology& topology) {
   std::vector<TopologyLink> links = topology.links();
   std::vector<std::size_t> ports;
+  ports.reserve(topology.routers().size());
   for (RouterIndex router = 0; router < topology.routers().size(); ++router)
     ports.push_back(topology.links_of(router).size());
   const double share = one_of(random, {0.1, 0.3, 1.0});

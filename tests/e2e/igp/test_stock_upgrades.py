@@ -136,6 +136,17 @@ def test_a_large_flow_that_fills_one_equal_link_costs_other_flows_less_than_with
     assert sum(number not in small.delays for number in range(1000, 2500)) < 0.08 * 1500
 
 
+def test_a_large_flow_that_fills_one_of_four_equal_links_spares_most_other_flows(start):
+    """The large one has 8 Mbit/s, and the 64 others 4 in all. The IGP alone would hurt a quarter of those."""
+    network = start([(3, 4, 10)] * 4 + [(1, 3, 10), (4, 2, 10)])
+    for link in range(4):
+        network.run_in(2, f"tc qdisc add dev e{link} root tbf rate 2500kbit burst 10k latency 30ms")
+    small, large = (traffic.Stream(network, stock.CARRIED, FIRST, SECOND, 1000, flows) for flows in (64, 1))
+    traffic.play([small, large, large], 500, 5)
+    hurt = {number % 64 for number in range(1000, 2500) if number not in small.delays}
+    assert len(hurt) <= 0.6 * 64
+
+
 def test_a_covering_prefix_takes_nothing_that_the_host_has_a_longer_route_for(make_network):
     network = make_network([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
     upgrade(network, FIRST)

@@ -4,6 +4,7 @@
 
 #include "lab/scenario/scenario_file.hpp"
 #include "lab/sim/simulate.hpp"
+#include "sim/load/load_story.hpp"
 #include "support/scratch_folder.hpp"
 
 namespace plantain::sim {
@@ -98,6 +99,66 @@ TEST(Bundles, SourcesSteerRoundAnyMemberThatALargeFlowFills) {
     const Report report =
         run({.upgraded = upgraded, .load = 0.8, .has_way_round = true, .seconds = 12, .zipf = 1.1});
     EXPECT_GT(report.capacity.delivered_share(), 0.999);
+  }
+}
+
+// Between routers 1 and 2, which are legacy. Routers 0 and 3 are the ends.
+LoadStory parallel(const std::vector<double>& rates, bool is_stated, Mode ends = Mode::kLegacy) {
+  LoadStory story{.modes = {ends, Mode::kLegacy, Mode::kLegacy, ends}, .demands = {{0, {3}}}};
+  for (const double mbps : rates) story.links.push_back({1, 2, mbps, is_stated});
+  story.links.push_back({0, 1, 1000});
+  story.links.push_back({2, 3, 1000});
+  return story;
+}
+
+double lost_seconds(const std::vector<StoryRecord::Bin>& bins, std::size_t from = 0) {
+  double lost = 0;
+  for (const auto& [sent, delivered] : std::span(bins).subspan(from))
+    lost += sent > 0 ? 1 - delivered / sent : 0;
+  return lost * (StoryRecord::kBin / 1.0s);
+}
+
+TEST(Bundles, MembersOfUnequalUnstatedRatesCarryWhatTheyHaveRoomFor) {
+  const std::vector<std::pair<std::vector<double>, double>> cases{
+      {{10, 1}, 4},           {{1, 10}, 4},    {{10, 1}, 8.5},
+      {{40, 10, 10, 10}, 50}, {{100, 10}, 60}, {{10, 10, 10, 10, 10, 10, 10, 2}, 50}};
+  for (const auto& [rates, mbps] : cases) {
+    for (const Mode ends : {Mode::kLegacy, Mode::kMultipath}) {
+      LoadStory story = parallel(rates, false, ends);
+      story.steps = {{1s, LoadStory::Offer{0, mbps}}};
+      const StoryRecord record = record_of(story, 15s);
+      EXPECT_LT(lost_seconds(record.demands[0]), 0.1) << to_string(story);
+      EXPECT_EQ(lost_seconds(record.demands[0], 30), 0) << to_string(story);
+    }
+  }
+}
+
+// The large one needs over four fifths of a member. With even shares it would lose a third.
+TEST(Bundles, SmallFlowsLeaveAMemberThatALargeOneFills) {
+  for (const bool is_stated : {true, false}) {
+    for (const Mode source : {Mode::kLegacy, Mode::kMultipath}) {
+      LoadStory story = parallel(std::vector(6, 10.0), is_stated);
+      story.modes[0] = story.modes[1] = source;
+      story.demands.push_back({.source = 0, .owners = {3}, .flows = 1});
+      story.steps = {{1s, LoadStory::Offer{0, 24}}, {2s, LoadStory::Offer{1, 7.5}}};
+      for (story.seed = 1; story.seed <= 2; ++story.seed) {
+        const StoryRecord record = record_of(story, 20s);
+        EXPECT_LT(lost_seconds(record.demands[0]), 0.02) << to_string(story);
+        EXPECT_LT(lost_seconds(record.demands[1]), 1) << to_string(story);
+      }
+    }
+  }
+}
+
+TEST(Bundles, ATransferLeavesAThinMember) {
+  for (const std::vector<double>& rates : {std::vector<double>{10, 1}, {1, 10}, {10, 10, 10, 10}}) {
+    LoadStory story = parallel(rates, false);
+    story.transfers = {{.pair = {0, 3}, .from = 1s, .to = 30s}};
+    story.steps = {{1s, LoadStory::Offer{0, 0.1}}};
+    for (story.seed = 1; story.seed <= 3; ++story.seed) {
+      const std::vector<double> mbps = record_of(story, 29s).transfers.at(0);
+      EXPECT_GT(*std::min_element(mbps.begin() + 20, mbps.begin() + 28), 7.5) << to_string(story);
+    }
   }
 }
 

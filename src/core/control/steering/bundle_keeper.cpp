@@ -37,7 +37,8 @@ void BundleKeeper::follow(const Graph& installed, const RouterSettings& settings
 MemberWeights BundleKeeper::present_weights(const RouterSettings& settings) const {
   MemberWeights weights;
   for (const std::vector<PortNumber>& bundle : bundles_)
-    weigher_.add_weights(bundle, [&](PortNumber port) { return capacity_of(port, settings); }, weights);
+    weigher_.add_weights(
+        bundle, [&](PortNumber port) { return capacity_of(port, settings); }, weights);
   return weights;
 }
 

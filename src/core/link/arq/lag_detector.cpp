@@ -57,9 +57,12 @@ void LagDetector::note_missing(Strand port, Instant now) {
   missing_in_a_row_ += port != Strand::kOwn ? 1 : 0;
 }
 
-void LagDetector::note_accepted(Strand port, std::uint64_t counter, std::size_t bytes, Instant now) {
+void LagDetector::note_accepted(Strand strand, Strand port, std::uint64_t counter, std::size_t bytes,
+                                Instant now) {
   if (has_strands() && port == Strand::kOwn) return;
   window_.add(bytes, now);
+  if (lead_ == 0) commonest_ = strand;
+  strand == commonest_ ? ++lead_ : --lead_;
   if (counter < round_.first && now > round_.passed.from) round_.passed.add(bytes, now);
   missing_in_a_row_ = 0;
 }
@@ -93,7 +96,7 @@ void LagDetector::note_scout_accepted(std::uint64_t counter, Instant now) {
 
 void LagDetector::review(std::uint64_t awaited, std::size_t delivered, bool is_held_back, Instant now) {
   is_short_ |= is_held_back;
-  if (has_strands()) return judge_strands(now);
+  if (has_strands()) return judge_strands(is_held_back, now);
   by_one_port_.add(delivered, now);
   if (now >= by_one_port_.from + kShortestRest)
     recent_rate_ = std::exchange(by_one_port_, {now}).rate_until(now);
@@ -122,24 +125,26 @@ void LagDetector::begin_strands(double one_ports_rate, Instant now) {
   state_ = State::kSpread;
   one_ports_rate_ = std::max(one_ports_rate, recent_rate_);
   window_ = {now, now};
+  lead_ = 0;
   is_short_ = false;
   last_gain_ = now;
 }
 
-// A fair queue lets scouts pass too, but strands then still fall short at the one port's rate.
-void LagDetector::judge_strands(Instant now) {
+// A fair queue lets scouts pass too, but strands then still fall short at the one port's rate. That may have
+// been misjudged either way, so strands that stay full never count as proven.
+void LagDetector::judge_strands(bool is_held_back, Instant now) {
   if (missing_in_a_row_ >= kBlockedRun && now >= window_.last + kBlockedTime) state_ = State::kOnePort;
   if (now < window_.from + kWindow / 2) is_short_ = false;  // The one port's backlog may still be leaving.
   if (now < window_.from + kWindow) return;
   const double rate = window_.rate_until(now);
+  const bool is_one_flow = std::exchange(lead_, 0) > window_.datagrams / 2;  // No LAG would carry more of it.
   if (rate > (is_short_ ? kSameRateWhenShort : kSameRateTo) * one_ports_rate_) {
     rest_ = kShortestRest;
-    last_gain_ = now;
-  } else if (is_short_ && rate > kSameRateFrom * one_ports_rate_) {
+    if (!is_held_back) last_gain_ = now;
+  } else if (!is_one_flow && (is_held_back || (is_short_ && rate > kSameRateFrom * one_ports_rate_))) {
     rest(now);
-  } else if (now >= last_gain_ + kLongestWithoutGain) {
-    state_ = State::kOnePort;
   }
+  if (now >= last_gain_ + kLongestWithoutGain) state_ = State::kOnePort;
   window_ = {now, window_.last};
   is_short_ = false;
 }

@@ -22,7 +22,7 @@ class LagDetector {
   // These four are of first attempts with data.
   void note_transit(const Transit& transit, Instant now);
   void note_missing(Strand port, Instant now);
-  void note_accepted(Strand port, std::uint64_t counter, std::size_t bytes, Instant now);
+  void note_accepted(Strand strand, Strand port, std::uint64_t counter, std::size_t bytes, Instant now);
   // One that was missing has come after all.
   void note_reordering(std::uint64_t counter, Instant now);
 
@@ -63,7 +63,7 @@ class LagDetector {
   void note_symptom(Instant now);
   void judge_scouts(std::uint64_t awaited, Instant now);
   void begin_strands(double one_ports_rate, Instant now);
-  void judge_strands(Instant now);
+  void judge_strands(bool is_held_back, Instant now);
   void rest(Instant now);
 
   State state_ = State::kOnePort;
@@ -83,6 +83,9 @@ class LagDetector {
   Count window_;               // Since the scouts left, or of the strands lately.
   double one_ports_rate_ = 0;  // In bytes a second.
   bool is_short_ = false;      // In this window, strands have lost or waited.
+  // The strand that has most of the window's datagrams, if one has, and by how many (Boyer and Moore).
+  Strand commonest_{};
+  std::size_t lead_ = 0;
   std::size_t missing_in_a_row_ = 0;
   Instant last_gain_{};
 };

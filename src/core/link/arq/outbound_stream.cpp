@@ -239,7 +239,7 @@ void OutboundStream::note_accepted(std::uint64_t counter, Progress& progress, In
   if (!delays_) return;
   delays_->note_accepted(datagram.port, counter, datagram.sent, now);
   lag_.is_scout(counter) ? lag_.note_scout_accepted(counter, now)
-                         : lag_.note_accepted(datagram.port, counter, datagram.size, now);
+                         : lag_.note_accepted(datagram.strand, datagram.port, counter, datagram.size, now);
 }
 
 void OutboundStream::note_examined(bool is_missing, Delivery& delivery) {

@@ -47,6 +47,7 @@ class OutboundStream {
   Bundler& bundler() { return bundler_; }
   SizeWatch& sizes() { return sizes_; }
   bool has_strands() const { return strand_use_ == StrandUse::kAlways || lag_.has_strands(); }
+  bool do_strands_lose(Instant now) const { return has_strands() && strands_.is_losing(now); }
   // For the records that are added from now on.
   void use_strand(Strand strand) { bundler_.use_strand(has_strands() ? strand : Strand::kOwn); }
 

@@ -19,6 +19,8 @@ class StrandMoves {
 
   void note_loss(Instant now) { losing_until_ = now + kLossLasts; }
 
+  bool is_losing(Instant now) const { return now < losing_until_; }
+
   // For a first attempt that later ones have overtaken. To wait until it counts as lost would cost a large
   // flow many more. But a move can reorder a flow, so none is made while nothing is lost.
   void note_missing(Strand strand, Instant sent, std::uint64_t counter, std::uint64_t next_counter) {

@@ -30,4 +30,18 @@ class LightFlows {
   std::vector<Instant> last_seen_;  // By a hash of the flow.
 };
 
+// Which packets belong to a few large flows among many small ones (rule I8). Such a flow may fit no member of
+// a bundle, and its losses then slow the whole link.
+class LargeFlows {
+ public:
+  // Takes any bytes, and counts them.
+  bool include(ByteView packet, Instant now);
+  void forget() { *this = {}; }
+
+ private:
+  std::vector<std::uint64_t> bytes_;  // Lately, by a hash of the flow.
+  std::uint64_t large_from_ = UINT64_MAX;
+  Instant review_at_{};
+};
+
 }  // namespace plantain

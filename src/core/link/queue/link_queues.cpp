@@ -45,6 +45,7 @@ void LinkQueues::review(double rate, std::uint64_t repairs_so_far) {
   for_each([](ClassQueue& queue) {
     if (queue.is_guarded) return;
     queue.light_flows.forget();
+    if (!queue.spares_small_flows) queue.large_flows.forget();
     queue.light_share = {};
   });
   line_.review(std::exchange(repairs_, repairs_so_far) != repairs_so_far);
@@ -178,6 +179,7 @@ void LinkQueues::guard(bool is_silent, bool is_swamped) {
                       queue.stream.datagrams_kept() >= kMostDatagramsKept;
     queue.is_overfull =
         queue.is_closed || to_drain >= kLongestQueue || (queue.own_pace != kUnpaced && wait >= kLongestQueue);
+    queue.spares_small_flows = !is_silent && queue.stream.do_strands_lose(context_.now);
     queue.is_guarded = queue.is_overfull || queue.pie.is_active();
   });
 }

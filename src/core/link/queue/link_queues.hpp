@@ -31,6 +31,8 @@ struct ClassQueue {
   std::size_t bytes_elsewhere = 0;  // so it counts the others' queues too.
   LightFlows light_flows;           // While it is guarded.
   LightShare light_share;
+  bool spares_small_flows = false;  // Its strands lose, though the link answers.
+  LargeFlows large_flows;           // While it does.
   Turn poll_turn;
   std::uint32_t size_findings = 0;  // Those of the link that it has heeded.
 };
