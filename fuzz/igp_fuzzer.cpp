@@ -37,6 +37,8 @@ std::vector<Bytes> seeds() {
           to_bytes('v' + std::string(kOspfSummary)),
           sample('i', std::string(kIsisDatabase) + '\0' + std::string(kIsisHostnames), "1163    0/0/1",
                  "0\n  IP Reachability: 10.255.0.2/32 (Metric: 1)"),
+          to_bytes('o' + std::string(kOspfNeighbors)),
+          to_bytes('i' + std::string(kIsisNeighbors)),
           to_bytes("n1 10.0.0.0/31 10.0.0.2/32 7\n")};
 }
 

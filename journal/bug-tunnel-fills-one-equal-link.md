@@ -42,4 +42,14 @@ The shares are of the small flows' packets after the first 2 s, with 12 Mbit/s o
 
 The guess was that the queue drops the wrong packets. But packets waited up to 750 ms, and were given up whatever their flow. With links of 4, the tunnel can then deliver less in all than the IGP alone.
 One earlier set, with the new light flows but without the changes for LAGs, lost only 0 to 5% there; whether that was the build or a calmer host is not known.
-Dropping large flows first is written and has not been run (`experiments/unfinished/large-flows.md`).
+
+## Dropping large flows first
+
+While strands lose, a queue of 60 ms takes no packet of a flow with over an eighth of the bytes. Small flows then never wait long, and count as light again. These are the shares delivered in `Lag.ALargeFlowCostsTheSmallOnesLessThanPlainHashing`, of six seeds; plain hashing's are computed.
+
+| Links | Small flows, before | Now | Plain hashing | The large flow now | Plain hashing |
+| --- | --- | --- | --- | --- | --- |
+| 2.5 Mbit/s | 43 to 57% | 98.5 to 100% | 82% | 30 to 34% | 28% |
+| 4 | From 70% | 99.2 to 100% | 86% | 65 to 81% | 44% |
+
+The expected failure on real routers passes too.

@@ -27,8 +27,7 @@ They share unstamped and downgraded packets too, or upgrading a router would cos
   But then a thin member of unstated rate kept its half for good, where 0.10.0 had steered round it. Weighing them by 1/(n - 1)² held for 2, 3, 4 and 8 members, and still gave 56% for twelve. So they stay, with that weight, for up to four.
   With one of four members a quarter as fast, 99.1% is delivered from 2 s on, where 0.10.0 delivers 99.8%. Large flows are placed on single members of any bundle.
 
-Left: with a legacy end and over four members, small flows stay on a member that is thin or overfilled, as in plain Linux, since the search's best answer is another member. Detours and classes' paths are searched anew when a bundle's name changes.
-`show flow` knows other routers' capacities only as flooded, so it can name the wrong member where all have learnt unequal rates and state none.
+Detours and classes' paths are searched anew when a bundle's name changes.
 
 ## Capacity
 
@@ -42,7 +41,29 @@ Left: with a legacy end and over four members, small flows stay on a member that
 
 A scenario's `load` still counts a bundle's traffic on one member. Sharing it there changed what stored scenarios with parallel links offer, by their number.
 
-## Open: members of unequal, unstated rates
+## Members of unequal, unstated rates
 
-Parallel links of 10 and 1 Mbit/s, with one cost and no `capacity_mbps`, lose 29% of 4 Mbit/s for good, where 0.10.0 lost none because it left the second idle. Each gets half, as in plain Linux.
-The thin member learns its rate, but shares follow only stated ones. A cure would weigh a member that has a learnt rate by that, and one without by more than it carries, and keep the weights after the rate is forgotten.
+Parallel links of 10 and 1 Mbit/s, with one cost and no `capacity_mbps`, lost 29% of 4 Mbit/s for good, where 0.10.0 lost none because it left the second idle. And a large flow that fitted a member lost a third beside its share of the small ones.
+The bundle's own router now moves weight off a full member (rule T14), so it works with any ends.
+
+| Option | Verdict |
+| --- | --- |
+| Use the first member alone until it is full | Never worse than 0.10.0, but bundles with room would not share, and each would overflow once for each member. Not built. |
+| Weigh by learnt rates alone | A member that was never full has none, and equal members beside a large flow stay equal. Not built. |
+| Lower a full member until it is 80% full | 4 Mbit/s lost 0 to 2 ms of traffic. A transfer took 2 to 11 s to leave a thin member. |
+| **Lower it until it is as full as the bundle** | The transfer takes 1 to 2 s. Once it still took 11 s, during which the weights did not answer. |
+| Count bytes in buckets of flows, and move chosen buckets | It alone could keep a large flow in place. It costs the packet path, and `show flow` would need every table flooded. Not built. |
+
+On real routers the first case now loses none of 11,500 packets. In the simulator, a sudden 4 to 60 Mbit/s on six kinds of unequal bundles loses under 0.1 s of traffic, once.
+0.10.0 loses none of that if its lowest port is thick enough, and most of it otherwise. Over 10 + 3 x 2 Mbit/s, 16 transfers get 13.8 against 8.7, and a first lone one got 4.3 against 8.8 in its 6 s, since it tried the thin members first.
+
+With 24 Mbit/s of small flows and one of 7.5 on six members of 10, these are the seconds' worth that the large flow lost in 20 s, in three runs each:
+
+| | Stated, legacy source | Stated, upgraded | Unstated, legacy | Unstated, upgraded |
+| --- | --- | --- | --- | --- |
+| Even shares | 6.3 to 6.4 | 2.6 to 3.0 | 6.2 to 6.4 | 2.3 to 3.0 |
+| With weights | 0.04 to 0.07 | 0.06 to 0.14 | 0.24 to 0.63 | 0.01 to 0.12 |
+
+**Left.** Weights cannot part a large flow from small ones. One that needs nearly all of a member may find no weights that leave it alone there, and then goes from member to member. A lone transfer can also stay on a thin member, with the chance that its rate gives it.
+
+Seed 515 of `--bundles` had a member that shrank to 1 Mbit/s and kept its share. It now holds.

@@ -28,6 +28,16 @@ A first version asked again at every answer until it had eight. Over 600 ms that
 
 The same trial delivers 40,000 of 40,000 packets, with 11 to 16 Mbit/s on each link. Each end of a tunnel sends four probes and four answers a second.
 
-## Left
+## Behind a filter
 
-Where the spare addresses are refused and the hash reads no ports, a tunnel still fills one link. Leaving such traffic to the IGP would also take Plantain from every network that filters and does hash ports, which we take to be far more common.
+Where the spare addresses are refused and the hash reads no ports, a tunnel fills one link. A box cannot see the hash, or what the IGP would deliver.
+
+| Option | Verdict |
+| --- | --- |
+| Leave all such tunnels' traffic to the IGP | It would take Plantain from every network that filters and does hash ports. |
+| Drain a full one | Its traffic would take the next tunnel, which may be thinner still. |
+| **Leave it to the IGP once it is full, and no other tunnel is** | Prices would have filled any other way too, so there is no gain to lose (rule I13). |
+
+13 hosts then deliver all of 5 Mbit/s over four links of 4, after the first seconds. Each return costs those seconds again if the load is still there.
+
+**Left.** A box in transit cannot hand packets to the IGP, and the database does not show a LAG. With several full tunnels, nobody knows which is better.

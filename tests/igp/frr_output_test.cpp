@@ -37,6 +37,13 @@ TEST(FrrOspf, ReadsLinksLansAndPrefixesOfLivingRouters) {
                     .prefixes = {{prefix("10.128.0.0/31"), 10}}}));
 }
 
+TEST(Frr, GivesTheAdjacenciesThatAreUpAndHaveIpv4) {
+  EXPECT_THAT(kFrrOspf.adjacencies(answering(kOspfNeighbors)),
+              ElementsAre(IgpAdjacency{"10.0.0.2", "e0", prefix("10.0.0.2/32").address}));
+  EXPECT_THAT(kFrrIsis.adjacencies(answering(kIsisNeighbors)),
+              ElementsAre(IgpAdjacency{"0000.0000.0007", "e0", prefix("10.0.0.7/32").address, {15}}));
+}
+
 TEST(FrrOspf, HasNoAreaBeforeItIsConfigured) {
   for (const char* answer : {"", "{ }\n"}) EXPECT_TRUE(kFrrOspf.database(answering(answer)).empty());
 }

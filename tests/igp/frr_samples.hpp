@@ -72,4 +72,28 @@ a-very-long-na.00-00      197   0x00000003  0x54ca    1163    0/0/1
     6 LSPs
 )";
 
+inline constexpr std::string_view kOspfNeighbors = R"({"neighbors":{"10.0.0.2":[
+{"nbrState":"Full/-","ifaceAddress":"10.0.0.2","ifaceName":"e0:10.0.0.1"},
+{"nbrState":"Init/-","ifaceAddress":"10.0.0.2","ifaceName":"e1:10.0.0.1"}]}})";
+
+// Those of the interfaces and of the neighbours, in one.
+inline constexpr std::string_view kIsisNeighbors = R"(Area core:
+  Interface: e0, State: Up, Active, Circuit Id: 0x0
+    Level-2 Information:
+      Metric: 15, Active neighbors: 1
+Area core:
+ 0000.0000.0007
+    Interface: e0, Level: 2, State: Up, Expires in 29s
+    IPv4 Address(es):
+      10.0.0.7
+ 0000.0000.0008
+    Interface: e1, Level: 2, State: Initializing, Expires in 29s
+    IPv4 Address(es):
+      10.0.0.8
+ 0000.0000.0009
+    Interface: e2, Level: 2, State: Up, Expires in 29s
+    IPv6 Address(es):
+      fe80::9
+)";
+
 }  // namespace plantain

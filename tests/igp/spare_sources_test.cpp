@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "core/igp/link_addresses.hpp"
+#include "core/igp/narrow_tunnels.hpp"
 
 namespace plantain {
 namespace {
@@ -93,6 +94,30 @@ TEST_F(ProbedTunnel, GetsNoneByRecordingsOrFromTheTunnelThatHadItsNumber) {
   port.far_end = {ipv4_address(3), PortNumber{1}};
   probes.follow({{port}});
   EXPECT_TRUE(probes.passing().empty());
+}
+
+TEST(NarrowTunnels, AreLeftToTheIgpOnlyIfFullAloneAndNeverForGood) {
+  std::vector<TunnelPort> ports(2);
+  ports[0].number = PortNumber{1};
+  ports[0].tunnel.forks = true;
+  ports[1].number = PortNumber{2};
+  const std::set first{PortNumber{1}};
+  NarrowTunnels narrow;
+  Instant now{1h};
+  const auto is_left_after = [&](Duration time, const std::set<PortNumber>& full, bool has_sources = false) {
+    const std::set<PortNumber> passing = has_sources ? first : std::set<PortNumber>{};
+    narrow.review(ports, passing, full, now);
+    return !narrow.review(ports, passing, full, now += time).empty();
+  };
+  EXPECT_FALSE(is_left_after(10s, {PortNumber{2}}));
+  EXPECT_FALSE(is_left_after(10s, {PortNumber{1}, PortNumber{2}}));
+  EXPECT_FALSE(is_left_after(10s, first, true));
+  EXPECT_FALSE(is_left_after(2s, first));
+  EXPECT_TRUE(is_left_after(1s, first));
+  EXPECT_FALSE(is_left_after(NarrowTunnels::kFirstHold, {}));
+  EXPECT_TRUE(is_left_after(3s, first));
+  EXPECT_TRUE(is_left_after(NarrowTunnels::kFirstHold, {}));
+  EXPECT_FALSE(is_left_after(0s, {}, true));
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ def draw_links(chance):
     links = []
     for ends in [*zip(ring, ring[1:] + ring[:1]), (ring[1], ring[4])]:
         links += [(*ends, chance.choice([10, 10, 20]))] * chance.choice([3, 4])
-    return links + [(box, far, chance.choice([5, 10])) for box, far in zip([1, 1, 2, 2], ring[:2] + ring[3:5])]
+    return links + [(*ends, chance.choice([5, 10])) for ends in zip([1, 1, 2, 2], ring[:2] + ring[3:5])]
 
 
 def lost_shares(network, kinds, pps, events=()):
@@ -43,7 +43,8 @@ def test_boxes_deliver_what_the_igp_does(make_network, protocol, seed):
     chance = random.Random(seed)
     links = draw_links(chance)
     members = range(len(links) - 4)
-    network = make_network(links, protocol, [n for n in range(len(links)) if seed > 2 and chance.random() < 0.5])
+    unnumbered = [link for link in range(len(links)) if seed > 2 and chance.random() < 0.5]
+    network = make_network(links, protocol, unnumbered)
     for link in members:
         for router in network.topology.links[link].ends:
             network.run_in(router, SHAPER.format(link))
@@ -54,7 +55,7 @@ def test_boxes_deliver_what_the_igp_does(make_network, protocol, seed):
     wait_for(lambda: is_carried(network), "the capture")
 
     def compare_at_full_load():
-        (plain,), (carried,) = (lost_shares(network, [kind], FULL_PPS) for kind in (stock.PLAIN, stock.CARRIED))
+        plain, carried = (lost_shares(network, [kind], FULL_PPS)[0] for kind in (stock.PLAIN, stock.CARRIED))
         assert carried <= plain + 0.01 and is_carried(network)
 
     def compare_through(link, fault, chance_of_hashes):

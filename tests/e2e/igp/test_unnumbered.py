@@ -36,7 +36,8 @@ def test_a_box_uses_each_member_of_an_unnumbered_bundle_until_it_is_costed_out(m
 
     def takes(*members):
         shares = shares_of(network, FIRST)
-        return ({link for link in range(3) if shares[f"e{link}"] > 0.1} == set(members) and shares["pl0"] > 0.95
+        return ({link for link in range(3) if shares[f"e{link}"] > 0.1} == set(members)
+                and shares["pl0"] > 0.95
                 and {each[1] for each in tunnels(network) if each[2] == "up"} == {f"e{n}" for n in members})
     wait_for(lambda: takes(0, 1, 2), "all members")
     network.frrs[FIRST].set_cost("e0", 65535 if protocol == "ospf" else 16777214)

@@ -55,6 +55,15 @@ def test_flows_take_the_members_that_show_flow_names(network, legacy):
     assert send_flows(sender, receiver, [b]) == [collections.Counter(after)]
 
 
+def test_show_flow_knows_the_weights_of_another_routers_members(network):
+    a, b, _, _, e = network.build(TWO_BUNDLES, "bcd")
+    for port, mbps in zip(b.config["port"][1:], [100, 100, 100, 900]):
+        port["capacity_mbps"] = mbps
+    network.start()
+    wait_for(lambda: ports_shown(a, 1).count(5) > 0.6 * len(FLOWS), "the weights to be flooded")
+    assert send_flows(Customer(a), Customer(e), [b]) == [collections.Counter(ports_shown(a, 1))]
+
+
 @pytest.mark.parametrize("old", ["ae", "c", "ace"])
 def test_bundles_are_shared_beside_the_last_release(network, released, old):
     a, b, c, _, e = routers = network.build(TWO_BUNDLES, "bcd")
@@ -88,7 +97,12 @@ for number in range(count):
 """
 
 
-def over_a_lag(network, old_bin=None):
+def listen(host):
+    host.serve(sys.executable, "-c", "import socket, time; sink = socket.socket(type=socket.SOCK_DGRAM);"
+               "sink.bind(('', 9000)); print(flush=True); time.sleep(600)")
+
+
+def over_a_lag(network, old_bin=None, has_nat=False):
     """Two hosts with ECMP stand in for a LAG of four members of 4 Mbit/s."""
     near, first, second, far = (Host(network) for _ in range(4))
     near.wire(first, "near", "192.0.2.0/31", "192.0.2.1/31")
@@ -104,11 +118,14 @@ def over_a_lag(network, old_bin=None):
     a, b = (network.add(name, listen="0.0.0.0:7000", access={"tun": "pl0"}) for name in "ab")
     for port, address in zip(network.link(a, b), ("192.0.2.2", "192.0.2.0")):
         port["neighbor"] = endpoint(address)
+    if has_nat:
+        first.sh("nft 'add table ip nat; add chain ip nat out { type nat hook postrouting priority 100; };"
+                 "add rule ip nat out ip saddr 192.0.2.0 snat to 192.0.2.1 fully-random'")
+        b.config["port"][0].update(neighbor="any", neighbor_id=1)
     b.bin_dir = old_bin
     near.start(a)
     far.start(b)
-    far.serve(sys.executable, "-c", "import socket, time; sink = socket.socket(type=socket.SOCK_DGRAM);"
-              "sink.bind(('', 9000)); print(flush=True); time.sleep(600)")
+    listen(far)
     network.converge()
     return near, first, a, b
 
@@ -120,9 +137,28 @@ def delivers(near, b, rate, count):
 
 
 @pytest.mark.root
-@pytest.mark.parametrize("neighbor", [None, "0.10.0"])
-def test_one_port_uses_all_members_of_a_lag(network, released, neighbor):
-    near, first, _, b = over_a_lag(network, neighbor and released(neighbor))
+@pytest.mark.parametrize("rates", [(10, 1), (1, 10)])
+def test_members_of_unequal_unstated_rates_carry_what_fits(network, rates):
+    near, far = Host(network), Host(network)
+    a, b = (network.add(name, mode="legacy", listen="0.0.0.0:7000", access={"tun": "pl0"}) for name in "ab")
+    for member, mbit in enumerate(rates):
+        addresses = [f"192.0.2.{2 * member + side}" for side in (0, 1)]
+        near.wire(far, f"member{member}", *(f"{address}/31" for address in addresses))
+        near.sh(f"tc qdisc add dev member{member} root tbf rate {mbit}mbit burst 10k latency 50ms")
+        for port, address in zip(network.link(a, b), reversed(addresses)):
+            port["neighbor"] = endpoint(address)
+    near.start(a)
+    far.start(b)
+    listen(far)
+    network.converge()
+    near.run(sys.executable, "-c", OFFER, "10.2.0.1", "500", "1500")
+    delivers(near, b, 500, 1500)
+
+
+@pytest.mark.root
+@pytest.mark.parametrize("neighbor, has_nat", [(None, False), ("0.10.0", False), (None, True)])
+def test_one_port_uses_all_members_of_a_lag(network, released, neighbor, has_nat):
+    near, first, _, b = over_a_lag(network, neighbor and released(neighbor), has_nat)
     near.run(sys.executable, "-c", OFFER, "10.2.0.1", "1000", "2000")
     delivers(near, b, 1000, 3000)
     assert min(first.bytes_sent(f"member{member}") for member in range(4)) > 300_000
