@@ -1,5 +1,8 @@
-// The first byte of an input chooses OSPF, IS-IS or stored port numbers. A zero parts IS-IS's two answers.
+// The first byte of an input chooses OSPF, IS-IS or stored port numbers. A zero parts two answers.
+#include <absl/strings/str_replace.h>
+
 #include "common/input/input_error.hpp"
+#include "core/igp/area_borders.hpp"
 #include "core/igp/frr_output.hpp"
 #include "core/igp/tunnel_ports.hpp"
 #include "fuzzer.hpp"
@@ -10,7 +13,8 @@ namespace {
 
 constexpr IpPrefix kMarkers{{IpFamily::kV4, {10, 255}}, 16};
 
-void make_tunnels(const IgpArea& area) {
+void make_tunnels(IgpArea area) {
+  mark_borders(area, kMarkers);
   const IgpMap map(area, kMarkers);
   const std::vector<Tunnel> tunnels = choose_tunnels(map);
   for (const Tunnel& tunnel : tunnels) {
@@ -34,6 +38,8 @@ Bytes sample(char kind, std::string_view text, std::string_view after, std::stri
 std::vector<Bytes> seeds() {
   return {sample('o', kOspfDatabase, R"("10.0.0.2","routerLinks":{)",
                  R"("m":{"networkAddress":"10.255.0.2","networkMask":"255.255.255.255","tos0Metric":0},)"),
+          to_bytes('o' + absl::StrReplaceAll(std::string(kOspfDatabase), {{"\"0.0.0.0\"", "\"0.0.0.1\""}}) +
+                   '\0' + std::string(kOspfSummaries)),
           to_bytes('v' + std::string(kOspfSummary)),
           sample('i', std::string(kIsisDatabase) + '\0' + std::string(kIsisHostnames), "1163    0/0/1",
                  "0\n  IP Reachability: 10.255.0.2/32 (Metric: 1)"),
@@ -53,7 +59,8 @@ bool decode(ByteView input) {
   }
   const std::size_t zero = text.find('\0');
   const AskFrr ask = [&](std::string_view command) {
-    return command.ends_with("hostname") ? text.substr(zero + 1) : text.substr(0, zero);
+    return command.ends_with("hostname") || command.ends_with("summary json") ? text.substr(zero + 1)
+                                                                              : text.substr(0, zero);
   };
   const FrrDialect& dialect = input[0] == 'i' ? kFrrIsis : kFrrOspf;
   try {

@@ -7,7 +7,7 @@ import json
 import secrets
 import signal
 import subprocess
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -32,7 +32,9 @@ def customer_address(kind: str, router: int, host: int = 2) -> str:
 
 class StockNetwork:
     def __init__(self, topology: Topology, protocol: str, programs: Path, folder: Path,
-                 is_quick: bool, unnumbered: Container[int] = ()) -> None:
+                 is_quick: bool, unnumbered: Container[int] = (),
+                 edit: Callable[[int, str], str] = lambda _, config: config) -> None:
+        """`edit` may change each router's configuration of FRR."""
         self.topology, self.protocol, self.programs = topology, protocol, programs
         self.wires = Network(topology, lambda router, link, end: f"{loopback(router)}/32"
                              if link in unnumbered else f"{link_address(link, end)}/31")
@@ -45,7 +47,8 @@ class StockNetwork:
         for router, ports in enumerate(topology.ports):
             costs = {f"e{link}": topology.links[link].costs[end] for link, end in ports}
             config = f"hostname r{router + 1}\n{CONFIGS[protocol](router, costs, is_quick)}"
-            self.frrs.append(Frr(self.wires.spaces[router], folder / str(router), protocol, config))
+            self.frrs.append(Frr(self.wires.spaces[router], folder / str(router), protocol,
+                                 edit(router, config)))
 
     @staticmethod
     def _use_stock_settings(_: int) -> None:

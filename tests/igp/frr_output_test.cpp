@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "common/input/input_error.hpp"
+#include "core/igp/area_borders.hpp"
 #include "igp/frr_samples.hpp"
 
 namespace plantain {
@@ -42,6 +43,24 @@ TEST(Frr, GivesTheAdjacenciesThatAreUpAndHaveIpv4) {
               ElementsAre(IgpAdjacency{"10.0.0.2", "e0", prefix("10.0.0.2/32").address}));
   EXPECT_THAT(kFrrIsis.adjacencies(answering(kIsisNeighbors)),
               ElementsAre(IgpAdjacency{"0000.0000.0007", "e0", prefix("10.0.0.7/32").address, {15}}));
+}
+
+TEST(FrrOspf, GivesBordersTheirOwnMarkersOnlyIfAllHaveOne) {
+  const auto read = [](const char* age) {
+    return kFrrOspf
+        .database([&](std::string_view command) {
+          return command.ends_with("summary json")
+                     ? answering(kOspfSummaries, "3600", age)(command)
+                     : answering(kOspfDatabase, "\"0.0.0.0\"", "\"0.0.0.1\"")(command);
+        })
+        .at(0);
+  };
+  IgpArea area = read("3600");
+  EXPECT_THAT(mark_borders(area, prefix("10.255.0.0/16")), ElementsAre());
+  EXPECT_EQ(area.routers.at(1).prefixes.back().prefix, prefix("10.255.0.2/32"));
+  area = read("5");
+  EXPECT_THAT(mark_borders(area, prefix("10.255.0.0/16")), ElementsAre("10.0.0.1"));
+  EXPECT_EQ(area.routers.at(1).prefixes.size(), 1U);
 }
 
 TEST(FrrOspf, HasNoAreaBeforeItIsConfigured) {

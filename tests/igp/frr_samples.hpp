@@ -72,6 +72,12 @@ a-very-long-na.00-00      197   0x00000003  0x54ca    1163    0/0/1
     6 LSPs
 )";
 
+// Of an outer area.
+inline constexpr std::string_view kOspfSummaries = R"({"summaryLinkStates":{"areas":{"0.0.0.1":[
+{"lsaAge":1,"linkStateId":"10.255.0.2","advertisingRouter":"10.0.0.2","networkMask":32,"tos0Metric":0},
+{"lsaAge":1,"linkStateId":"10.255.0.3","advertisingRouter":"10.0.0.2","networkMask":32,"tos0Metric":10},
+{"lsaAge":3600,"linkStateId":"10.0.0.0","advertisingRouter":"10.0.0.1","networkMask":8,"tos0Metric":1}]}}})";
+
 inline constexpr std::string_view kOspfNeighbors = R"({"neighbors":{"10.0.0.2":[
 {"nbrState":"Full/-","ifaceAddress":"10.0.0.2","ifaceName":"e0:10.0.0.1"},
 {"nbrState":"Init/-","ifaceAddress":"10.0.0.2","ifaceName":"e1:10.0.0.1"}]}})";

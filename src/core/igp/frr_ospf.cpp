@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <bit>
 #include <nlohmann/json.hpp>
 
@@ -15,6 +16,7 @@ using nlohmann::json;
 
 constexpr std::uint32_t kMaxAge = 3600;
 constexpr std::uint32_t kDoNotAge = 0x8000;
+constexpr std::string_view kBackbone = "area 0.0.0.0";
 
 std::uint32_t number_in(const json& object, const char* key) {
   const json& value = object.at(key);
@@ -94,8 +96,21 @@ std::string ospf_version(const AskFrr& ask) {
                   text += name + ' ';
                   for (const char* key : {"lsaRouterNumber", "lsaRouterChecksum", "spfExecutedCounter"})
                     text += ' ' + area.at(key).dump() + ' ';
+                  if ("area " + name != kBackbone) text += area.value("lsaSummaryChecksum", json()).dump();
                 });
   return text;
+}
+
+// FRR gives a loopback's addresses no cost, and no route by a link is free.
+void read_summaries(const json& lsas, IgpArea& area) {
+  for (const json& lsa : lsas) {
+    const auto router =
+        std::ranges::find(area.routers, to_string(address_in(lsa, "advertisingRouter")), &IgpRouter::id);
+    if (router == area.routers.end() || has_aged_out(lsa)) continue;
+    router->is_border = true;
+    if (lsa.at("tos0Metric") == 0 && lsa.at("networkMask") == kHostLength)
+      router->own_elsewhere.push_back({address_in(lsa, "linkStateId"), kHostLength});
+  }
 }
 
 std::vector<IgpArea> ospf_database(const AskFrr& ask) {
@@ -108,6 +123,13 @@ std::vector<IgpArea> ospf_database(const AskFrr& ask) {
                   areas.push_back(read_area(name, lsas));
                   keep_reachable(areas.back().routers, read_lans(lans[name]),
                                  to_string(address_in(all, "routerId")));
+                });
+  const auto is_outer = [](const IgpArea& area) { return area.name != kBackbone; };
+  if (std::ranges::none_of(areas, is_outer)) return areas;
+  for_each_area(ask("show ip ospf database summary json"), "/summaryLinkStates/areas",
+                [&](const std::string& name, const json& lsas, const json& /*all*/) {
+                  const auto area = std::ranges::find(areas, "area " + name, &IgpArea::name);
+                  if (area != areas.end() && is_outer(*area)) read_summaries(lsas, *area);
                 });
   return areas;
 }

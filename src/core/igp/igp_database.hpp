@@ -38,6 +38,9 @@ struct IgpRouter {
   bool is_overloaded = false;
   std::vector<IgpLink> links;
   std::vector<IgpPrefix> prefixes;  // IPv4.
+  // In OSPF's areas other than the backbone: it sends summaries, and these are of its own addresses.
+  bool is_border = false;
+  std::vector<IpPrefix> own_elsewhere;
 
   bool operator==(const IgpRouter&) const = default;
 };

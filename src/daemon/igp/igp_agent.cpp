@@ -163,41 +163,47 @@ void IgpAgent::take_routes(Instant now) {
   const auto news = new_routes_.take();
   if (!news) return;
   routes_ = std::move(*news);
-  if (!state_.map || now < may_poll_early_at_ || absent_from(*state_.map) == choice_.absent) return;
+  if (!state_.map || now < may_poll_early_at_ || absent() == choice_.absent) return;
   poll_at_ = now;
   may_poll_early_at_ = now + kPollInterval;
 }
 
-std::set<RouterId> IgpAgent::absent_from(const IgpMap& map) const {
+std::set<RouterId> IgpAgent::absent() const {
   std::set<RouterId> absent;
-  for (const auto& [id, node] : map.upgraded()) {
-    const bool answers = routes_ && reaches(*routes_, id) && (*routes_)[raw(id)].distance < kSuspectPenalty;
-    if (id != self_ && !answers) absent.insert(id);
+  for (const IgpMap* const map : reader_.maps()) {
+    for (const auto& [id, node] : map->upgraded()) {
+      const bool answers = routes_ && reaches(*routes_, id) && (*routes_)[raw(id)].distance < kSuspectPenalty;
+      if (id != self_ && !answers) absent.insert(id);
+    }
   }
   return absent;
 }
 
-IgpAgent::Choice IgpAgent::choose_on(const std::shared_ptr<const IgpMap>& map) {
-  Choice choice{map, absent_from(*map), map->unusable()};
-  for (const std::string& area : reader_.other_areas())
-    choice.unusable.push_back(fmt::format("{} is left out, since tunnels keep to {}", area, map->area()));
-  choice.tunnels = host_.locate(own_tunnels(*map, reader_.preferred_level(), choice.absent, self_),
-                                reader_.aliased_links(), choice.unusable);
-  fit_to_interfaces(choice.tunnels, *map,
-                    [](const std::string& name) { return ::if_nametoindex(name.c_str()); });
+IgpAgent::Choice IgpAgent::choose_on(const std::shared_ptr<const IgpMap>& first_map) {
+  Choice choice{first_map, absent(), reader_.unjoined()};
+  std::vector<Tunnel> wanted;
+  for (const IgpMap* const map : reader_.maps()) {
+    std::ranges::copy(map->unusable(), std::back_inserter(choice.unusable));
+    std::ranges::move(own_tunnels(*map, reader_.preferred_level(), choice.absent, self_),
+                      std::back_inserter(wanted));
+  }
+  choice.tunnels = host_.locate(wanted, reader_.aliased_links(), choice.unusable);
+  for (const IgpMap* const map : reader_.maps())
+    fit_to_interfaces(choice.tunnels, *map,
+                      [](const std::string& name) { return ::if_nametoindex(name.c_str()); });
   return choice;
 }
 
 void IgpAgent::follow_igp(Instant now) try {
   poll_at_ = now + kPollInterval;
   const std::shared_ptr<const IgpMap> map = reader_.read(now);
-  const bool is_outdated = map != choice_.map || absent_from(*map) != choice_.absent;
+  const bool is_outdated = map != choice_.map || absent() != choice_.absent;
   if (!is_outdated && state_.map && now < keep_host_at_) return;
   keep_host_at_ = now + kHostInterval;
   const bool has_news = is_outdated || host_.has_new_addresses();
   if (has_news) choice_ = choose_on(map);
   host_.keep();
-  host_.find_backbone(*map, self_, state_.config.markers);
+  host_.find_backbone(reader_.maps(), self_, state_.config.markers);
   if (!has_news && state_.map) return;
   if (std::exchange(state_.map, map) != map) {
     state_.is_detour = nullptr;
@@ -229,15 +235,16 @@ void IgpAgent::follow_loads(Instant now) {
   if (!state_.map) return;
   state_.too_narrow = narrow_.review(state_.ports, state_.with_spare_sources, full_ports_, now);
   std::set<RouterId> behind;
-  for (const auto& [id, node] : state_.map->upgraded()) {
-    if (routes_ && reaches(*routes_, id) && state_.too_narrow.contains((*routes_)[raw(id)].port))
-      behind.insert(id);
+  for (std::size_t id = 0; routes_ && !state_.too_narrow.empty() && id < routes_->size(); ++id) {
+    if (state_.too_narrow.contains((*routes_)[id].port)) behind.insert(static_cast<RouterId>(id));
   }
   if (std::exchange(behind_narrow_, behind) == behind && state_.is_detour) return;
-  state_.is_detour = std::make_shared<DetourTest>(
-      [detours = IgpDetours(*state_.map, self_), behind](const IpPrefix& prefix, RouterId owner) {
-        return behind.contains(owner) || detours(prefix, owner);
-      });
+  std::vector<IgpDetours> detours;
+  for (const IgpMap* const map : reader_.maps()) detours.emplace_back(*map, self_);
+  state_.is_detour = std::make_shared<DetourTest>([detours, behind](const IpPrefix& prefix, RouterId owner) {
+    return behind.contains(owner) ||
+           std::ranges::any_of(detours, [&](const IgpDetours& each) { return each(prefix, owner); });
+  });
 }
 
 void IgpAgent::publish() {

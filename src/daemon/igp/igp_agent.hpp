@@ -1,4 +1,4 @@
-// Makes a router's ports from its host's IGP (rules I1 to I13). It has a thread of its own, since FRR and the
+// Makes a router's ports from its host's IGP (rules I1 to I14). It has a thread of its own, since FRR and the
 // kernel can keep it waiting, and hands the control thread each new IgpState. Whatever goes wrong, it drains
 // the ports and says why, and so traffic stays with the IGP.
 #pragma once
@@ -47,8 +47,8 @@ class IgpAgent {
   };
 
   StepThread::Rest step();
-  Choice choose_on(const std::shared_ptr<const IgpMap>& map);
-  std::set<RouterId> absent_from(const IgpMap& map) const;
+  Choice choose_on(const std::shared_ptr<const IgpMap>& first_map);
+  std::set<RouterId> absent() const;
   void take_order(Instant now);
   void take_routes(Instant now);
   void follow_igp(Instant now);

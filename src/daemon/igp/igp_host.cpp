@@ -85,9 +85,13 @@ std::vector<LocalTunnel> IgpHost::locate(std::span<const Tunnel> tunnels, const 
   return located;
 }
 
-// The map has no address for a LAN or an unnumbered link, but the host's routes show those that are in use.
-void IgpHost::find_backbone(const IgpMap& map, RouterId self, const IpPrefix& markers) {
+void IgpHost::find_backbone(std::span<const IgpMap* const> maps, RouterId self, const IpPrefix& markers) {
   backbone_.clear();
+  for (const IgpMap* const map : maps) add_backbone(*map, self, markers);
+}
+
+// The map has no address for a LAN or an unnumbered link, but the host's routes show those that are in use.
+void IgpHost::add_backbone(const IgpMap& map, RouterId self, const IpPrefix& markers) {
   bool are_all_known = true;
   for (const IgpMap::ArcIndex index : links_towards_boxes(map, self)) {
     const std::optional<IpPrefix>& subnet = map.arcs()[index].address;

@@ -23,7 +23,7 @@ class IgpHost {
   // carry them.
   void keep();
   // Finds the interfaces that lead to other upgraded routers, among the addresses that locate() last saw.
-  void find_backbone(const IgpMap& map, RouterId self, const IpPrefix& markers);
+  void find_backbone(std::span<const IgpMap* const> maps, RouterId self, const IpPrefix& markers);
   const std::set<int>& backbone() const { return backbone_; }
   // Whether locate() might now give another answer.
   bool has_new_addresses() const;
@@ -31,6 +31,8 @@ class IgpHost {
   void renew_lease();
 
  private:
+  void add_backbone(const IgpMap& map, RouterId self, const IpPrefix& markers);
+
   using Addresses = std::map<IpAddress, std::string>;  // With their interfaces.
 
   static Addresses addresses();

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/input/input_error.hpp"
+#include "core/igp/area_borders.hpp"
 #include "core/igp/link_addresses.hpp"
 
 namespace plantain {
@@ -41,30 +42,58 @@ std::shared_ptr<const IgpMap> IgpReader::read(Instant now) try {
   throw std::runtime_error(fmt::format("cannot understand FRR's database: {}", error.what()));
 }
 
+std::vector<const IgpMap*> IgpReader::maps() const {
+  if (!map_) return {};
+  std::vector<const IgpMap*> all{map_.get()};
+  for (const IgpMap& map : further_) all.push_back(&map);
+  return all;
+}
+
 void IgpReader::read_database(FrrTerminal& terminal) {
-  const std::vector<IgpArea> areas =
-      dialect_of(config_).database(std::bind_front(&FrrTerminal::ask, &terminal));
+  std::vector<IgpArea> areas = dialect_of(config_).database(std::bind_front(&FrrTerminal::ask, &terminal));
+  std::vector<std::string> unjoined;
+  for (IgpArea& area : areas) {
+    for (const std::string& border : mark_borders(area, config_.markers))
+      unjoined.push_back(
+          fmt::format("traffic to and from {} is left to the IGP until its border {} is upgraded, with its "
+                      "marker in the backbone",
+                      area.name, border));
+  }
   const IgpArea* const chosen = choose_area(areas, self_, config_.markers);
-  other_areas_.clear();
   if (chosen == nullptr) return map_.reset();
+  const bool has_levels = config_.protocol != IgpProtocol::kOspf;
   std::vector<IgpArea> used{*chosen};
   for (const IgpArea& area : areas) {
     if (&area == chosen) continue;
-    const bool is_used = area.is_preferred && !used.back().is_preferred;
-    is_used ? used.push_back(area) : other_areas_.push_back(area.name);
+    if (has_levels ? area.is_preferred && !used.back().is_preferred
+                   : choose_area({&area, 1}, self_, config_.markers) != nullptr) {
+      used.push_back(area);
+    } else {
+      unjoined.push_back(fmt::format("{} is left out, since tunnels keep to {}", area.name, chosen->name));
+    }
   }
-  if (map_ && used == areas_) return;
+  if (std::exchange(unjoined_, unjoined) == unjoined && map_ && used == areas_) return;
   areas_ = std::move(used);
   map_ = std::make_shared<const IgpMap>(areas_[0], config_.markers);
-  preferred_ = areas_.size() > 1 ? std::make_unique<const IgpMap>(areas_[1], config_.markers) : nullptr;
+  preferred_.reset();
+  further_.clear();
+  for (const IgpArea& area : std::span(areas_).subspan(1)) {
+    if (has_levels) {
+      preferred_ = std::make_unique<const IgpMap>(area, config_.markers);
+    } else {
+      further_.emplace_back(area, config_.markers);
+    }
+  }
 }
 
 void IgpReader::read_adjacencies(FrrTerminal& terminal) {
   std::optional<std::vector<IgpAdjacency>> adjacencies;
   AliasedLinks aliased;
-  for (const IgpMap* const map : {map_.get(), preferred_.get()}) {
+  std::vector<const IgpMap*> all = maps();
+  if (preferred_) all.push_back(preferred_.get());
+  for (const IgpMap* const map : all) {
     const auto has_alias = [](const IgpMap::Arc& arc) { return arc.alias.has_value(); };
-    if (map == nullptr || std::ranges::none_of(map->arcs(), has_alias)) continue;
+    if (std::ranges::none_of(map->arcs(), has_alias)) continue;
     if (!adjacencies)
       adjacencies = dialect_of(config_).adjacencies(std::bind_front(&FrrTerminal::ask, &terminal));
     aliased.merge(deal_adjacencies(*map, self_, *adjacencies, aliased_));

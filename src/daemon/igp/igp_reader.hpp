@@ -1,4 +1,4 @@
-// Keeps a map of the IGP's area, by polling the host's FRR.
+// Keeps maps of the IGP's areas, by polling the host's FRR.
 #pragma once
 
 #include "common/base/time.hpp"
@@ -17,8 +17,10 @@ class IgpReader {
   std::shared_ptr<const IgpMap> read(Instant now);
   // Of a level whose routes beat that one's, or null. It changes only together with that one.
   const IgpMap* preferred_level() const { return preferred_.get(); }
-  // The names of the areas that are in the database and not in the map.
-  const std::vector<std::string>& other_areas() const { return other_areas_; }
+  // These two do likewise. The map, and those of the other areas that have this router's marker.
+  std::vector<const IgpMap*> maps() const;
+  // Why areas are not joined, as sentences for the operator.
+  const std::vector<std::string>& unjoined() const { return unjoined_; }
   // It changes only together with the map.
   const AliasedLinks& aliased_links() const { return aliased_; }
 
@@ -31,10 +33,11 @@ class IgpReader {
   std::optional<FrrTerminal> terminal_;
   std::string version_;
   Instant read_anyway_at_{};
-  std::vector<IgpArea> areas_;  // The map's, and the preferred level if there is one.
+  std::vector<IgpArea> areas_;  // Those of all the maps.
   std::unique_ptr<const IgpMap> preferred_;
   std::shared_ptr<const IgpMap> map_;
-  std::vector<std::string> other_areas_;
+  std::vector<IgpMap> further_;
+  std::vector<std::string> unjoined_;
   AliasedLinks aliased_;
 };
 

@@ -20,12 +20,12 @@ pytestmark = pytest.mark.root
 
 @pytest.fixture
 def make_network(tmp_path, bin_dir):
-    def make(links, protocol="ospf", unnumbered=()):
+    def make(links, protocol="ospf", *options):
         (tmp_path / "map.json").write_text(json.dumps({
             "routers": [{"name": f"r{n}"} for n in sorted({end for link in links for end in link[:2]})],
             "links": [{"a": f"r{a}", "b": f"r{b}", "cost": cost} for a, b, cost in links]}))
         network = stock.StockNetwork(model.Topology(tmp_path / "map.json"), protocol, bin_dir, tmp_path, True,
-                                     unnumbered)
+                                     *options)
         stack.enter_context(network.running())
         return network
     with contextlib.ExitStack() as stack:
