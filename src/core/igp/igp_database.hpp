@@ -38,8 +38,21 @@ struct IgpRouter {
   bool is_overloaded = false;
   std::vector<IgpLink> links;
   std::vector<IgpPrefix> prefixes;  // IPv4.
+  // In OSPF's areas other than the backbone: it sends summaries, and these are of its own addresses.
+  bool is_border = false;
+  std::vector<IpPrefix> own_elsewhere;
 
   bool operator==(const IgpRouter&) const = default;
+};
+
+// What only a router itself knows of one of its links.
+struct IgpAdjacency {
+  std::string neighbor;  // Its id.
+  std::string interface;
+  IpAddress address;                 // The neighbour's.
+  std::vector<std::uint32_t> costs;  // One for each level. None in OSPF, whose database tells them apart.
+
+  bool operator==(const IgpAdjacency&) const = default;
 };
 
 // Or a level.

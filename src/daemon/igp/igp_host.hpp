@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/igp/tunnel_ports.hpp"
+#include "core/igp/unnumbered_links.hpp"
 #include "runtime/fib/capture_lease.hpp"
 #include "runtime/fib/device_lease.hpp"
 #include "runtime/fib/first_hops.hpp"
@@ -16,12 +17,13 @@ class IgpHost {
 
   // Those of `tunnels` whose addresses the host has. Adds a sentence to `unusable` for each address that it
   // lacks.
-  std::vector<LocalTunnel> locate(std::span<const Tunnel> tunnels, std::vector<std::string>& unusable);
+  std::vector<LocalTunnel> locate(std::span<const Tunnel> tunnels, const AliasedLinks& aliased,
+                                  std::vector<std::string>& unusable);
   // Sets the host up for those last located, or mends that. Throws std::runtime_error, with why it cannot
   // carry them.
   void keep();
   // Finds the interfaces that lead to other upgraded routers, among the addresses that locate() last saw.
-  void find_backbone(const IgpMap& map, RouterId self, const IpPrefix& markers);
+  void find_backbone(std::span<const IgpMap* const> maps, RouterId self, const IpPrefix& markers);
   const std::set<int>& backbone() const { return backbone_; }
   // Whether locate() might now give another answer.
   bool has_new_addresses() const;
@@ -29,6 +31,8 @@ class IgpHost {
   void renew_lease();
 
  private:
+  void add_backbone(const IgpMap& map, RouterId self, const IpPrefix& markers);
+
   using Addresses = std::map<IpAddress, std::string>;  // With their interfaces.
 
   static Addresses addresses();
