@@ -18,7 +18,7 @@
 **Cost.** Twice the routes. In three alternating runs with 100,000 prefixes, against the build before, removing them after a cut took 2.3, 2.4 and 2.4 s against 1.2, 1.3 and 1.6. Putting them back took 2.8, 4.3 and 2.3 s against 1.5, 1.1 and 1.6. The two further rules were not timed.
 While the router is away, its upstream no longer stands in for prefixes of the backbone's that it could reach.
 
-**Left.** A BGP route whose length lies between the backbone's shortest prefix and the packet's own still takes it (`test_border_known_issues.py`).
+**Left.** A BGP route whose length lies between the backbone's shortest prefix and the packet's own still takes it until [the borders' redesign](borders-name-the-egress.md).
 The rules for each length were then built by hand (`experiments/fence-ladder`). They refused that packet. But with 25 lengths a healthy border took 4.4 µs for each packet instead of 2.5, and with 50 circuits 42 instead of 8, so they were left out.
 
 **At a switch to or from 0.9.0,** an independent model-run test counted one packet of each IP version at the upstream. That is this bug in 0.9.0, which has no fence and removes a later release's rules for it. It lasts while no router runs, and has an expected failure.

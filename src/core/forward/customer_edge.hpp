@@ -180,7 +180,7 @@ class CustomerEdge {
   }
 
   bool may_enter_here(const Leaving& leaving) const {
-    return leaving.owned.source ||
+    return leaving.owned.source || is_border() ||
            (table_.edge->has_extra_sources() &&
             table_.edge->is_extra_source(source_of(leaving.packet.bytes))) ||
            is_admitted_as_error(leaving.packet.bytes);

@@ -28,7 +28,8 @@ IpAddress EdgePolicy::icmp_source_for(ByteView packet) const {
 }
 
 bool admits_source(const ForwardingTable& table, const IpAddress& source) {
-  return (table.edge && table.edge->is_extra_source(source)) || table.prefixes->owns(source);
+  return (table.edge && table.edge->is_extra_source(source)) || table.prefixes->owns(source) ||
+         (table.edge && table.edge->has_own_exit(source));
 }
 
 }  // namespace plantain

@@ -31,12 +31,16 @@ class EdgePolicy {
     PrefixCover addresses;   // Known only while it takes its own packets back.
     bool needs_guard =
         false;  // It does so only for the router's sake, and no other's packet may pass for one.
+    bool (*has_own_exit)(const IpAddress&) = nullptr;  // A border's. Any thread may ask.
   };
 
   EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries);
   EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries, Host host);
 
   bool is_border() const { return host_.is_border; }
+  bool has_own_exit(const IpAddress& source) const {
+    return host_.has_own_exit != nullptr && host_.has_own_exit(source);
+  }
   bool is_from_host(ByteView packet) const { return host_.addresses.contains(source_of(packet)); }
   bool poses_as_host(ByteView packet) const {
     return host_.needs_guard && is_ipv4(packet) && is_from_host(packet);

@@ -38,11 +38,6 @@ std::string border_fault(const RouterConfig& config) {
            "install_table = 254 and remove follow_table and capture.destinations. Then convert the host, as "
            "docs/bgp.md says under \"Converting a border\"";
   }
-  if (config.edge.source_check != SourceCheck::kOff) {
-    return "with install_table the router does not know BGP's customers. Filter their sources on the host, "
-           "as "
-           "docs/hosts.md says, and set source_check = \"off\"";
-  }
   if (config.advertise_table == kMainTable)
     return "advertise_table must differ from the main table, which BGP fills";
   if (!config.access.tun_prefixes.empty())

@@ -5,6 +5,7 @@
 #include "daemon/host/succession.hpp"
 #include "daemon/host/table_follower.hpp"
 #include "daemon/host/table_installer.hpp"
+#include "runtime/fib/own_exits.hpp"
 
 namespace plantain {
 namespace {
@@ -49,7 +50,8 @@ CustomerSide::CustomerSide(const RouterConfig& config, Succession& succession)
       device_prefixes_(config.access.tun_prefixes),
       table_(config.advertise_table),
       deliveries_(succession.deliveries()),
-      host_{.is_border = config.kernel.is_border()} {
+      host_{.is_border = config.kernel.is_border(),
+            .has_own_exit = config.kernel.is_border() ? host_has_own_exit : nullptr} {
   set_device_mtu(config);
   reconfigure(config);
 }
@@ -135,7 +137,8 @@ void CustomerSide::reconfigure(const RouterConfig& config) {
   std::optional<std::vector<IpPrefix>> captured_alone;
   if (device_ && config.capture.is_on() && !tables.install_table)
     captured_alone = config.capture.destinations;
-  if (captured_alone && !follower_) follower_ = std::make_unique<TableFollower>(id_, device_);
+  if ((captured_alone || host_.is_border) && !follower_)
+    follower_ = std::make_unique<TableFollower>(id_, device_, host_.is_border);
   if (captured_alone != captured_alone_) follower_->follow(captured_alone);
   if (installer_) installer_->guard(id_, config.router.timers.dead);
   kernel_ = tables;

@@ -1,6 +1,7 @@
 #include "daemon/host/sentinel.hpp"
 
 #include <net/if.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
@@ -12,6 +13,7 @@
 #include <array>
 #include <csignal>
 
+#include "runtime/base/capture_settings.hpp"
 #include "runtime/base/kernel_settings.hpp"
 #include "runtime/fib/border_table.hpp"
 
@@ -61,6 +63,18 @@ void withdraw(const SignOfLife& last, const std::function<bool()>& is_called_off
   }
 }
 
+// The backstop of docs/bgp.md ends a border's iBGP sessions when its host sends nothing with the links' mark.
+// That is for when this process cannot act, so it sends such a datagram to itself while it waits.
+void hold_off_backstop() {
+  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  auto* const name = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof address;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_MARK, &kLinkMark, sizeof kLinkMark);
+  if (::bind(socket.get(), name, size) == 0 && ::getsockname(socket.get(), name, &size) == 0)
+    ::sendto(socket.get(), "", 0, MSG_DONTWAIT, name, size);
+}
+
 // Silence is counted in short waits, so a pause of the whole host is only one of them.
 SignOfLife watch_until_router_ends() {
   SignOfLife last;
@@ -68,7 +82,9 @@ SignOfLife watch_until_router_ends() {
     if (hears_router_within(kSignInterval)) {
       if (::recv(STDIN_FILENO, &last, sizeof last, 0) <= 0) return last;
       silence = {};
-    } else if (silence < last.order.patience && (silence += kSignInterval) >= last.order.patience) {
+    } else if (silence < last.order.patience) {
+      if (last.order.installed == kMainTable) hold_off_backstop();
+      if ((silence += kSignInterval) < last.order.patience) continue;
       withdraw(last, [] { return hears_router_within(0ms); });
       ::send(STDIN_FILENO, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
     }
@@ -81,6 +97,7 @@ SignOfLife watch_until_router_ends() {
 int run_sentinel() try {
   ::prctl(PR_SET_NAME, kSentinelName.data());
   const SignOfLife last = watch_until_router_ends();
+  if (last.order.installed == kMainTable) hold_off_backstop();
   const auto has_router = [&] { return bool(presence_socket(last.device_name.data(), ::connect)); };
   if (!wait_for(std::not_fn(has_router), kLongestExit) || wait_for(has_router, last.order.grace)) return 0;
   withdraw(last, has_router);

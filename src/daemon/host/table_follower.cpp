@@ -1,5 +1,7 @@
 #include "daemon/host/table_follower.hpp"
 
+#include "runtime/base/kernel_settings.hpp"
+
 namespace plantain {
 namespace {
 
@@ -16,7 +18,14 @@ StepThread::Rest TableFollower::step() {
   const auto news = new_captured_.take();
   if (news) captured_ = *news;
   const int index = device_->index();
-  if (std::exchange(device_index_, index) != index || news) bypass_.reset();
+  if (std::exchange(device_index_, index) != index || news) {
+    bypass_.reset();
+    shared_.reset();
+  }
+  if (is_border_) {
+    if (!shared_) shared_.emplace(inward_bypass_of(router_), index);
+    return {shared_->step(), shared_->descriptor()};
+  }
   if (!captured_) return {};
   if (!bypass_) bypass_.emplace(router_, index, *captured_);
   bypass_->update();

@@ -148,17 +148,33 @@ std::set<Selector> selectors_for(const CaptureSettings& settings, const std::set
   return selectors;
 }
 
+// The main table's routes that do not lead into the device. The copies of SharedRoutes stand in for routes of
+// their own length, so that no longer one has to be copied too.
+std::vector<Lookup> own_exits_of(RouterId router, IpFamily family) {
+  const std::uint32_t copies = inward_bypass_of(router);
+  std::set<std::uint32_t, std::greater<>> lengths;
+  for (const FoundRoute& copy : routers_routes(
+           copies, [family](const FoundRoute& found) { return found.prefix.address.family == family; }))
+    lengths.insert(copy.prefix.length);
+  std::vector<Lookup> lookups;
+  for (const std::uint32_t length : lengths)
+    lookups.insert(lookups.end(), {{kMainTable, length + 1, capture_table_of(router)}, {copies, length}});
+  lookups.push_back({kMainTable, 0, capture_table_of(router)});
+  return lookups;
+}
+
 // What has left the device takes the host's own exits, or else those that the router advertises. A reverse
 // path filter checks a circuit's sources by these same rules, and asymmetric traffic passes only if they find
 // its source. Then rule P3 is left to stop what has no exit here.
-void add_borders_rules(IpFamily family, const KernelInterface& device, std::uint32_t group,
+void add_borders_rules(IpFamily family, const KernelInterface& device, RouterId router,
                        std::optional<std::uint32_t> advertise_table, Rules& rules) {
-  const Lookup own_exits{kMainTable, 0, group};
-  std::vector<Lookup> from_device{own_exits};
+  std::vector<Lookup> own_exits = own_exits_of(router, family);
+  std::vector<Lookup> from_device = own_exits;
   if (advertise_table) from_device.push_back({*advertise_table});
   if (family == IpFamily::kV4 && has_reverse_path_filter()) from_device.push_back({kMainTable});
-  if (from_device.size() > 1) rules[{.family = family, .interface = device.name}] = std::move(from_device);
-  rules[{family, Selector::Turn::kTheRest, ""}] = {own_exits, {}};
+  if (from_device != own_exits) rules[{.family = family, .interface = device.name}] = std::move(from_device);
+  own_exits.emplace_back();
+  rules[{family, Selector::Turn::kTheRest, ""}] = std::move(own_exits);
   rules[{family, Selector::Turn::kAfterMain, ""}] = {{RT_TABLE_DEFAULT}};
 }
 
@@ -315,7 +331,8 @@ void Capture::end() const {
 void Capture::remove_stray_routes(int device) const {
   remove_routes(routers_routes(0, [&](const FoundRoute& found) {
     const bool is_by_device = found.route.interface == device;
-    if (found.table == inward_bypass_of(router_)) return tables_.is_border();
+    if (found.table == inward_bypass_of(router_))
+      return tables_.is_border() && (is_by_device || found.route.is_throw);
     if (found.table == capture_table_of(router_))
       return found.route.is_throw ? tables_.install_table.has_value() : !is_by_device;
     return found.table != tables_.install_table &&
@@ -370,7 +387,7 @@ void Capture::keep(int device) {
   }
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
     if (is_border && (family == IpFamily::kV4 || interface->has_ipv6))
-      add_borders_rules(family, *interface, own_table, advertise_table_, rules);
+      add_borders_rules(family, *interface, router_, advertise_table_, rules);
   }
   // The router may leave the host's own packet to the host's own exit, so the host must take that back.
   const bool takes_own_back = is_border || (!is_beside_igp() && !wanted.circuits.empty());

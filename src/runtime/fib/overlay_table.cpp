@@ -97,7 +97,7 @@ void OverlayTable::place(const IpPrefix& prefix) {
   } else if (is_thrown(prefix)) {
     route = {.metric = 1, .is_throw = true};
   }
-  writer_.set(prefix, std::move(route));
+  writer_.set(prefix, route);
 }
 
 }  // namespace plantain

@@ -7,11 +7,13 @@ import time
 import pytest
 
 from bgp_speakers import Bird, Frr
-from borders import CIRCUITS, CUSTOMER, NEAR_NORTH, NEAR_SOUTH, PAGE, SPEAKERS, Borders
+from borders import CIRCUITS, CUSTOMER, NEAR_NORTH, NEAR_SOUTH, PAGE, SPEAKERS, Borders, from_page
 from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_bgp_tables import wait_for_metrics
 from test_sentinel import sentinel_of
+from test_wrong_exits import BORDER
+from wired_hosts import Host, endpoint
 
 pytestmark = pytest.mark.root
 
@@ -133,6 +135,7 @@ def test_a_border_that_stays_crashed_draws_no_traffic(borders):
 
 def test_a_border_that_stands_still_draws_no_traffic(borders):
     wait_until_all_is_well(borders)
+    borders.hosts["north"].sh("nft delete table inet backstop")
     borders.routers["north"].pause()
     try:
         wait_until_north_draws_no_traffic(borders, timeout=10)
@@ -180,7 +183,7 @@ def test_a_new_session_sends_its_routes_at_once(borders):
     assert any(is_prompt() for _ in range(3))
 
 
-@known_issue("the hold time ends the sessions, and FRR takes seconds to open them again")
+@known_issue("the backstop ends the sessions, and FRR takes seconds to open them again")
 @pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
 def test_a_frozen_service_keeps_its_ibgp_sessions_for_its_return(borders):
     def has_sessions():
@@ -202,7 +205,32 @@ def test_a_border_whose_processes_are_both_killed_draws_no_traffic(borders):
     wait_until_all_is_well(borders)
     signal_service(borders.routers["north"], signal.SIGKILL)
     borders.routers["north"].kill()
-    wait_until_north_draws_no_traffic(borders, timeout=10)
+    wait_until_north_draws_no_traffic(borders, timeout=3)
+
+
+def test_the_backstop_spares_a_border_whose_links_use_ipv6_even_as_it_is_loaded(network):
+    near, far = Host(network), Host(network)
+    near.wire(far, "wire", "fd00:1::1/64", "fd00:1::2/64")
+    a = network.add("a", listen=endpoint("fd00:1::1"), **BORDER)
+    b = network.add("b", listen=endpoint("fd00:1::2"))
+    for port, address in zip(network.link(a, b), ("fd00:1::2", "fd00:1::1")):
+        port["neighbor"] = endpoint(address)
+    assert "expires" in near.sh(f"n=3\n{from_page('The host')}nft list set inet backstop running")
+    a.start(wrapper=near.wrapper)
+    b.start(wrapper=far.wrapper)
+    time.sleep(2)
+    wait_for(lambda: "expires" in near.sh("nft list set inet backstop running"), "a renewal")
+
+
+def test_the_backstop_leaves_a_router_that_stands_still_to_its_watcher(borders):
+    """The watcher waits 1.5 s longer than the neighbours' 4 s."""
+    wait_until_all_is_well(borders)
+    wait_until_south_goes_by_edge(borders)
+    changes = borders.watch_routes("south")
+    wait_for(lambda: time.sleep(3) or not changes(), "BGP to settle")
+    stall(borders, "south", 3.2)
+    wait_until_all_is_well(borders)
+    assert changes() == []
 
 
 def test_no_packet_for_a_border_that_is_away_leaves_tcp_waiting(borders):
@@ -297,6 +325,22 @@ def test_frr_does_not_take_a_costed_out_border_for_the_nearest(borders):
     assert dict(borders.installed("edge"))["10.255.0.1"] < 1 << 24
     wait_for(lambda: "240.112.0.2" in borders.hosts["edge"].sh("ip route get 100.64.0.1 from 10.255.0.3"),
              "the default route by south")
+
+
+@known_issue("the kernel has only BGP's best routes")
+@pytest.mark.parametrize("borders", [BIRD], ids=["bird"], indirect=True)
+def test_the_default_source_check_admits_a_customer_at_its_backup_circuit(borders):
+    """Edge has no default route of its own, which would admit everything."""
+    folder = borders.speakers["south"].folder
+    borders.hosts["south"].sh(f"cd {folder}; sed -i 's/pref = 200/pref = 300/' bird.conf")
+    wait_until_all_is_well(borders)
+    borders.hosts["south"].sh(f"cd {folder}; birdc -s bird.ctl configure")
+    wait_for(lambda: "pl0" in borders.hosts["edge"].sh("ip route show 203.0.113.0/24"),
+             "edge to prefer south")
+    wait_until_all_is_well(borders)
+    borders.edit("edge", 'source_check = "off"', "")
+    borders.routers["edge"].run("reload")
+    expect_owed(borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1), {"first": 40}, {})
 
 
 def restart(borders, name, end, seconds=0.3):

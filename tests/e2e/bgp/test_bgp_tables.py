@@ -137,7 +137,7 @@ def test_borders_whose_tables_disagree_send_nothing_back(borders):
     assert borders.routers["north"].counter("drops", "handed_back") == 0
 
 
-def test_asymmetric_tcp_passes_a_loose_reverse_path_filter(borders):
+def test_asymmetric_tcp_passes_a_loose_reverse_path_filter_and_the_default_source_check(borders):
     for name, prefixes, via in [("edge", INTERNET, "north"), ("edge", CUSTOMERS, "customer"),
                                 ("south", INTERNET, "north"), ("south", CUSTOMERS, "edge"),
                                 ("north", CUSTOMERS, "edge")]:
@@ -145,11 +145,36 @@ def test_asymmetric_tcp_passes_a_loose_reverse_path_filter(borders):
         borders.hosts[name].sh("sysctl -qw net.ipv4.conf.all.rp_filter=2")
     route(borders, "south", DEFAULT, "second", verb="del")
     borders.hosts["south"].sh("ip route flush table 103")
+    borders.edit("north", 'source_check = "off"', "")
+    borders.routers["north"].run("reload")
     borders.hosts["customer"].sh("ip route replace default via 172.17.2.1")
     leaves_by(borders, "first")
     borders.transfer_by_tcp()
     ping = f"ping -n -c1 -W5 -t2 -I {CUSTOMER[0]} {NEAR_NORTH[0]} || true"
     assert "Time to live exceeded" in borders.hosts["customer"].sh(ping)
+
+
+def test_the_default_source_check_admits_only_what_the_host_routes_to_a_circuit(borders):
+    def arrives(sources):
+        return [borders.send("customer", *ends, patience=0.5) for ends in zip(sources, NEAR_NORTH)]
+
+    edge, strangers = borders.hosts["edge"], ("198.18.0.1", "2001:db8:d::1")
+    edge.sh("nft delete table inet sources")
+    borders.hosts["customer"].sh(";".join(f"ip address add {address} dev lo" for address in strangers))
+    route(borders, "edge", INTERNET, "north")
+    route(borders, "edge", CUSTOMERS, "customer")
+    borders.wait_for_delivery("customer", strangers, NEAR_NORTH, "first")
+    borders.edit("edge", 'source_check = "off"', "")
+    borders.routers["edge"].run("reload")
+    wait_for(lambda: arrives(strangers) == [{}, {}], "the reload")
+    leaves_by(borders, "first")
+    for prefix, gateway in zip(DEFAULT, GATEWAYS["customer"]):
+        edge.sh(f"ip route add {prefix} via {gateway} table default")
+    route(borders, "edge", ("198.18.0.0/24", "2001:db8:d::/48"), "south")
+    assert arrives(strangers) == [{}, {}]
+    route(borders, "edge", CUSTOMERS, "customer", verb="del")
+    wait_for(lambda: arrives(CUSTOMER) == [{}, {}], "a withdrawn customer to be refused")
+    assert borders.routers["edge"].counter("drops", "foreign_source") >= 240
 
 
 def test_next_hop_objects_multipath_and_ipv6_gateways_are_followed(borders):

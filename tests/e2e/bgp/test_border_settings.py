@@ -61,8 +61,7 @@ def test_an_old_borders_file_is_refused_until_it_is_generated_again(generate, pl
     ({"tun": "pl0"}, {"install_table": 100001}, "for themselves"),
     ({"tun": "pl0"}, {"install_table": 7, "advertise_table": 7}, "must differ from advertise_table"),
     ({"tun": "pl0"}, {"install_table": 101}, "config generate"),
-    ({"tun": "pl0"}, {"install_table": 254}, 'source_check = "off"'),
-    ({"tun": "pl0", "source_check": "off"}, {"install_table": 254}, "[capture]"),
+    ({"tun": "pl0"}, {"install_table": 254}, "[capture]"),
     ({"tun": "pl0", "tun_prefixes": ["10.1.0.0/24"]}, {"follow_table": 7}, "tun_prefixes"),
 ])
 def test_tables_that_cannot_work_are_refused(network, access, kernel, cause):

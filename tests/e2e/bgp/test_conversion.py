@@ -36,6 +36,12 @@ class OldBorders(Borders):
         wait_for(lambda: "iif pl0 unreachable" in self.hosts[name].sh("ip -6 rule"), "the rules")
 
 
+def check_that_south_leaks_nothing(borders):
+    borders.hosts["customer"].sh(f"ip route add {NEAR_NORTH[0]} via 172.17.2.1")
+    assert "second" not in borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=0.3)
+    borders.hosts["customer"].sh(f"ip route del {NEAR_NORTH[0]}")
+
+
 def convert(borders, name, kind):
     router = borders.routers[name]
     router.stop()
@@ -47,6 +53,8 @@ def convert(borders, name, kind):
     assert router.process.wait() == 1 and "mode tap" in router.log()
     borders.run_from_page(name, "Converting")
     Borders.set_up(borders, name)
+    if name == "south":
+        check_that_south_leaks_nothing(borders)
     borders.start(name)
     start_speaker(borders, name, kind)
     Borders.wait_for_rules(borders, name)

@@ -1,5 +1,7 @@
 """No packet leaves by a shorter route because an owner restarts, a table loads or a route is not unicast."""
 import concurrent.futures
+import re
+import subprocess
 import sys
 import time
 
@@ -19,6 +21,16 @@ __all__ = ["borders"]
 AGGREGATES = "198.51.100.0/24", "3fff::/20"
 BORDER = {"access": {"tun": "pl0", "source_check": "off"}, "capture": {"circuits": ["cust1"]},
           "kernel": {"install_table": 254}}
+# Datagrams of three fragments, until its input ends. Then prints their number.
+FRAGMENTS = """
+import select, socket, sys
+out, count = socket.socket(type=socket.SOCK_DGRAM), 0
+out.bind((sys.argv[1], 0))
+while not select.select([0], [], [], 0.002)[0]:
+    out.sendto(bytes(3000), (sys.argv[2], 9001))
+    count += 1
+print(count)
+"""
 
 
 def add(borders, name, kind, prefixes, rest=""):
@@ -73,6 +85,27 @@ def test_an_owner_that_stops_and_starts_leaves_nothing_to_another_borders_upstre
             assert time.monotonic() < last_seen + 30
         restarting.result()
     leaves_by(borders, "first")
+
+
+def test_an_exit_that_restarts_loses_no_fragment(borders):
+    """Both upstreams count, since a datagram's fragments may part at the moment when its exit changes."""
+    def arrived():
+        return sum(int(re.search(r"packets (\d+)", borders.hosts[name].sh("nft list table ip t"))[1])
+                   for name in ("first", "second"))
+
+    route(borders, "edge", INTERNET, "north")
+    leaves_by(borders, "first")
+    for name in "first", "second":
+        borders.hosts[name].sh("nft 'table ip t { chain c { type filter hook prerouting priority -500;"
+                               "ip protocol udp counter drop; }; }'")
+    sender = borders.spawn("customer", sys.executable, "-c", FRAGMENTS, CUSTOMER[0], NEAR_NORTH[0],
+                           stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    wait_for(arrived, "the first fragments")
+    borders.routers["north"].stop()
+    borders.start("north")
+    borders.network.converge()
+    sent = int(sender.communicate()[0])
+    wait_for(lambda: arrived() == 3 * sent, "every fragment", 5)
 
 
 def test_a_starting_border_leaks_nothing_and_converges_only_with_every_route_in(borders):
@@ -196,17 +229,33 @@ def test_an_ipv6_default_route_takes_no_packet_from_a_longer_one_whatever_linux_
     assert {way_after(host.sh, "fd98::1", "fd99::2") for _ in range(5)} == {"spare"}
 
 
-def test_a_route_may_share_its_flows_between_an_own_exit_and_another_border(borders):
-    """What the backbone has brought to this border leaves by its own next hop."""
+@pytest.mark.parametrize("order", [1, -1], ids=["own-first", "device-first"])
+@pytest.mark.parametrize("version", [0, 1], ids=["ipv4", "ipv6"])
+def test_a_route_may_share_its_flows_between_an_own_exit_and_another_border(borders, version, order):
+    """What the backbone has brought to this border leaves by its own next hop, which no other route has."""
+    def copies():
+        return host.sh(f"ip -{4 + 2 * version} rule").count("iif pl0 lookup 1120100002")
+
     route(borders, "edge", DEFAULT, "south")
     leaves_by(borders, "second")
-    host = borders.hosts["south"]
-    host.sh("sysctl -qw net.ipv4.fib_multipath_hash_policy=1")
-    host.sh(f"ip route add {INTERNET[0]} nexthop via {GATEWAYS['north'][0]} nexthop via 172.16.2.2")
-    assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0]) == {"second": 40}
+    host, prefix, ends = borders.hosts["south"], INTERNET[version], (CUSTOMER[version], NEAR_NORTH[version])
+    add(borders, "south", "unreachable", AGGREGATES, "table 103")
+    route(borders, "south", DEFAULT, "second", verb="del")
+    hops = [f"nexthop via {GATEWAYS[name][version]}" for name in ("second", "north")][::order]
+    host.sh("sysctl -qw net.ipv4.fib_multipath_hash_policy=1 net.ipv6.fib_multipath_hash_policy=1")
+    host.sh(f"ip route add {prefix} {' '.join(hops)}")
+    wait_for(copies, "the route to be followed")
+    assert borders.send("customer", *ends) == {"second": 40}
     assert borders.routers["south"].counter("drops", "handed_back") == 0
-    host.sh(f"ip route add blackhole {NEAR_NORTH[0]}")
-    assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=0.3) == {}
+    host.sh(f"ip route add blackhole {ends[1]}")
+    assert borders.send("customer", *ends, patience=0.3) == {}
+    host.sh(f"ip route del blackhole {ends[1]}")
+    borders.routers["south"].stop()
+    borders.start("south")
+    wait_for(lambda: borders.send("customer", *ends, patience=0.2) == {"second": 40}, "the next life")
+    host.sh(f"ip route replace {prefix} via {GATEWAYS['north'][version]}")
+    wait_for(lambda: not copies(), "the copy to go")
+    assert borders.send("customer", *ends, patience=0.3) == {}
 
 
 def test_a_route_may_select_by_source(borders):
