@@ -8,6 +8,7 @@
 
 #include "core/forward/forwarding_table.hpp"
 #include "core/forward/ip_packet.hpp"
+#include "core/forward/packet_sizes.hpp"
 #include "core/forward/prefix_cover.hpp"
 #include "core/forward/recent_deliveries.hpp"
 
@@ -32,6 +33,7 @@ class EdgePolicy {
     bool needs_guard =
         false;  // It does so only for the router's sake, and no other's packet may pass for one.
     bool (*has_own_exit)(const IpAddress&) = nullptr;  // A border's. Any thread may ask.
+    std::shared_ptr<PacketSizes> sizes = std::make_shared<PacketSizes>();
   };
 
   EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries);
@@ -56,6 +58,7 @@ class EdgePolicy {
   }
   // The packet's own destination if no address will do, since the way back accepts that one.
   IpAddress icmp_source_for(ByteView packet) const;
+  PacketSizes& sizes() const { return *host_.sizes; }
   RecentDeliveries& deliveries() const { return *deliveries_; }
 
  private:

@@ -136,7 +136,11 @@ void HostWatch::check_device() {
   device_->count_drops();
   check_ipv6();
   if (state_ == TunDevice::State::kUp) icmp_source_.run(*device_, firewall_);
-  const std::set<PortNumber> before = std::exchange(tunnelled_, tunnelled_through(*device_, links_));
+  std::set<PortNumber> found = tunnelled_through(*device_, links_);
+  // With [capture], no route of the main table's need lead into the device.
+  if (capture_ && !capture_->is_on() && icmp_source_.policy)
+    found.merge(probes_.run(links_, icmp_source_.policy->sizes()));
+  const std::set<PortNumber> before = std::exchange(tunnelled_, std::move(found));
   check_at_ =
       now + std::clamp(kCheckRestFactor * (cpu_spent() - spent), kCheckInterval, kLongestCheckInterval);
   if (tunnelled_ == before) return;

@@ -9,6 +9,7 @@
 
 #include "common/base/time.hpp"
 #include "daemon/host/device_checks.hpp"
+#include "daemon/host/tunnel_probes.hpp"
 #include "runtime/fib/capture.hpp"
 #include "runtime/fib/kernel_table.hpp"
 #include "runtime/tun/tun_device.hpp"
@@ -68,6 +69,7 @@ class HostWatch {
   Instant keep_capture_at_{};
   LatestBox<std::map<PortNumber, Destination>> new_links_;
   std::map<PortNumber, Destination> links_;
+  TunnelProbes probes_;
   std::set<PortNumber> tunnelled_;
   std::string last_complaint_;
   Mailbox<bool> stop_;

@@ -40,6 +40,7 @@ class Capture {
   // Those that an earlier life put in tables that are no longer in the settings.
   void remove_stray_routes(int device) const;
 
+  bool is_on() const { return settings_.is_on(); }
   // Both as keep() last found them.
   const OwnSources& own_sources() const { return own_sources_; }
   const std::set<std::string>& warnings() const { return warnings_; }

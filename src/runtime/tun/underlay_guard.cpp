@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "core/forward/edge_policy.hpp"
 #include "core/forward/tunnels.hpp"
 #include "core/wire/control_message.hpp"
 #include "core/wire/datagram.hpp"
@@ -110,6 +111,7 @@ bool UnderlayGuard::refuses(ByteView ip_packet) {
     }
     packet = packet_inside(transport);
   }
+  if (table_->edge) table_->edge->sizes().note(ip_packet);
   return false;
 }
 

@@ -32,6 +32,16 @@ while True:
         except OSError:
             pass
 """
+DRAWN_SIZES = """
+import random, socket, time
+out = socket.socket(socket.AF_INET, socket.SOCK_RAW, 50)
+out.bind(("10.1.255.1", 0))
+random.seed(1)
+for _ in range(1500):
+    for _ in range(10):
+        out.sendto(bytes(16 * random.randrange(2, 90)), ("10.2.7.7", 0))
+    time.sleep(0.002)
+"""
 
 
 def tunnelled_link(network, kind="vxlan", **settings):
@@ -69,6 +79,7 @@ def test_a_tunnel_that_a_rule_routes_stays_up(network, rule):
 @pytest.mark.parametrize("kind, has_marks, line", [
     ("vxlan", False, "port 2: the host routes its tunnel into the TUN device"),
     ("vxlan", True, "no route to the end of its tunnel"),
+    ("encrypted", False, "port 2: the host routes its tunnel into the TUN device"),
     ("gre", False, "no route to the end of its tunnel"),
     ("ipip", True, "no route to the end of its tunnel")])
 def test_a_tunnelled_link_is_down_while_its_tunnel_would_enter_the_network(network, kind, has_marks, line):
@@ -82,6 +93,23 @@ def test_a_tunnelled_link_is_down_while_its_tunnel_would_enter_the_network(netwo
     for n, host in enumerate(hosts):
         host.sh(f"ip route add 10.{2 - n}.255.1 via 192.0.2.{3 - n}")
     wait_for_port(a, 2, "up")
+
+
+def test_an_encrypting_tunnel_carries_no_link_through_a_device_that_the_main_table_leads_to(network):
+    hosts, a = tunnelled_link(network, "encrypted")
+    for n, host in enumerate(hosts):
+        host.sh(f"ip route del 10.{2 - n}.255.1")
+    wait_for_port(a, 2, "down")
+    for _ in range(20):
+        time.sleep(0.1)
+        assert a.port(2)["status"] == "down"
+
+
+def test_a_sound_encrypting_tunnel_stays_up_beside_the_hosts_packets_of_every_size(network):
+    hosts, a = tunnelled_link(network, "encrypted")
+    hosts[0].run(sys.executable, "-c", DRAWN_SIZES)
+    assert a.counter("data", "admitted") > 10_000
+    assert a.port(2)["counters"]["times_down"] == 0 and "routes its tunnel" not in a.log()
 
 
 def far_link(network):
