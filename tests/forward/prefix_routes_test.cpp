@@ -150,6 +150,18 @@ TEST_F(SteadyHostRoutes, AnOwnerThatIsGivenUpLosesItsRouteAtOnceIfItWasAwaitedLo
   EXPECT_EQ(metric_after(0s), 0);
 }
 
+TEST_F(SteadyHostRoutes, TheTimeForWhichAnOwnerWasSuspectCountsTowardsItsRemoval) {
+  EXPECT_EQ(metric_after(0s), 10);
+  for (const bool is_lost : {false, true}) {
+    reach(2, 10 + kSuspectPenalty);
+    EXPECT_EQ(metric_after(800ms), 10);
+    routes[2] = {};
+    EXPECT_EQ(metric_after(is_lost ? 700ms : 600ms), is_lost ? 0 : 10);
+    reach(2, 10);
+    EXPECT_EQ(metric_after(0s), 10);
+  }
+}
+
 TEST_F(SteadyHostRoutes, ANetworkFollowsItsOwnersAtOnce) {
   reach(3, 7);
   add("10.1.0.0/16", 2);

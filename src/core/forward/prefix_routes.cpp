@@ -81,6 +81,10 @@ void PrefixRoutes::take_all_again() {
   }
 }
 
+bool PrefixRoutes::is_suspect(RouterId router) const {
+  return distance_to(router, table_) >= kSuspectPenalty;
+}
+
 std::optional<PrefixRoutes::Route> PrefixRoutes::route_for(const IpPrefix& prefix, bool may_detour) const {
   const PrefixTable::Way way = table_.prefixes->way_to(prefix, table_.routes_to_owners());
   if (!is_wildcard(prefix.address) && !is_routable(prefix.address)) return std::nullopt;

@@ -47,8 +47,9 @@ void SteadyRoutes::review(const IpPrefix& prefix, Instant now) {
   } else if (wanted->owner != RouterId::kNone && wanted->owner != route.owner) {
     route = *wanted;
   } else if (wanted->is_passing) {
-    // The time for which an owner is awaited counts towards its removal.
-    if (wanted->owner == RouterId::kNone) return void(has_lasted(prefix, std::nullopt, now));
+    // The time for which an owner is awaited or suspect counts towards its removal.
+    if (wanted->owner == RouterId::kNone || wanted_.is_suspect(wanted->owner))
+      return void(has_lasted(prefix, std::nullopt, now));
   } else if (wanted->metric != route.metric) {
     if (!has_lasted(prefix, wanted->metric, now)) return;
     route = *wanted;
