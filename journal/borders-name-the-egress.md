@@ -40,7 +40,20 @@ This, and not the TAP, ends the rewriting: 0.10.0 with static loopback routes ch
 One delay for all was chosen over a longer one for exits, which would have kept their customers waiting too.
 
 An iBGP hold time of 3 s was meant to replace the watcher. It withdrew a crashed border after 2.6 to 3.4 s, where a test asks for 3, and it cannot outlast 2.5 s of loss, as another asks. So the watcher stays, and waits 1.5 s for a successor.
-The hold time replaces only the nftables backstop. With 4 s, one stall of 2 s in two made BIRD drop a peer's routes, probably since TCP's next try came too late. It is 6 s.
+A hold time of 6 s then replaced the nftables backstop, which doubled the time for which a frozen or killed service drew traffic. (With 4 s, one stall of 2 s in two made BIRD drop a peer's routes.) So the backstop is back, with the usual hold time.
+Its 1.8 s would end the sessions in a stall of 2 s. By TCP's retry times, a timeout long enough for that would miss 3 s one time in ten. So the watcher holds the backstop off while it lives.
+
+The 1.5 s first counted from when the owner was given up. An independent trial then lost 2.3 to 2.5 s when a dual-homed customer's edge crashed, which is past the promise. They now count from when its links are suspect beyond doubt, and the same trial lost 1.85 to 1.97 s.
+Other routers so sit out a stall of 1.8 s, and the stalled one 2.3 s. A longer stall cannot be told from a crash.
+
+## What the copy had also done
+
+| Need | Options | Chosen |
+| --- | --- | --- |
+| A route that shares its flows between the device and an own exit. A rule judges an IPv4 one by its first next hop, so a share was dropped, or all went by `advertise_table`. | Sending handed-back packets on by `advertise_table` is the wrong exit. A `tc` program that retries the hash passes the firewall by. Copies with a `throw` for each longer route need the whole table. | Only such routes' own next hops are copied. Two rules for each of their lengths put the copies in their place in the longest match. |
+| The default source check. Borders had to turn it off. | An nftables `fib` rule cannot add the router's prefixes, and fails open at a firewall's reload. Admitting only `extra_sources` would shut out a converted border's customers. | A worker asks Linux, and remembers the route's prefix for a second. It is stricter than before only where a longer route by the device hides the own one. |
+
+The same trial found that a default route added by hand to `advertise_table` went for good with its interface, and the next cut of the other exit lost 1.5 s. The BGP daemon now keeps it.
 
 ## Results
 
@@ -52,16 +65,18 @@ The hold time replaces only the nftables backstop. With 4 s, one stall of 2 s in
 | Memory beside 1.45 million routes | 268 MiB | 16.4 MiB |
 | Until a restarted border serves them | 4 to 243 s | 0.57 s, under 5,000 changes a second, in one run |
 | Packets lost at a cut exit, of 1,000 a second | 0 to 3 | 0 to 2; with daemons and 200,000 routes, 8 and 2 |
-| The same, if the exit's own interfaces are shut down | not measured | 24 and 28: the far ends heard of the carrier after they had noticed the silence |
+| The same, if the exit's own interfaces are shut down; ten cuts, side by side | 1 to 5, and four of 50 to 86 | 0 to 6. In other runs 0 to 1, and four of 24 to 28 |
 | The exit stalls | 0.8 to 1 s | 22 to 58 packets |
+
+The cuts that lose 24 are Linux's. It reports a lost carrier at most once a second for the whole kernel, unless the interface rests on one with another index, and all the tests' namespaces share that timer. The far end heard 110 to 180 ms late, so the cut was a silent one. With other indexes, ten cuts lost 0 to 6.
+A real host is late only for a second link within a second. Asking for each carrier every few milliseconds takes the kernel's lock for routes, and was not built.
+
+Before the keeper was merged, an exit's restart lost 1 or 2 of 600 fragmented pings, in two runs. Since then 18 restarts have lost none of 64,800 fragmented datagrams, and the cause was not found. A test now counts the fragments.
 
 ## What it costs
 
-- A customer's backup circuit takes over 1.5 s later, since its first router may only be restarting.
-- A border whose router and watcher are both frozen draws traffic for up to 6 s, where the backstop took under 3. If both are killed it is 6 s too, and was 180 without systemd.
-- The router cannot check BGP's customers' sources, so a border must say `source_check = "off"`.
+- A customer's backup circuit takes over after 1.5 to 2 s, since its first router may only be restarting. 0.10.0 took 0.9 to 1.2 s at a crash, and up to 0.15 s at a stop.
 - A link whose far end only a shorter route reaches needs that route in the table `default`. The router used to copy hidden routes for it.
-- An IPv4 route that lists the host's own next hop before one by the device loses the device's share of what leaves there. `suppress_ifgroup` looks only at the first.
 - A dead exit's packets follow the flooded prefixes, and no longer the next route in BGP's table. BIRD and FRR write only their best, so that was nearly always a default route too.
 
 ## The host's own routing
@@ -75,7 +90,7 @@ The hold time replaces only the nftables backstop. With 4 s, one stall of 2 s in
 | The host's errors about other traffic were swallowed | No rule can tell them apart, so the router hands them back. |
 | An address in a VRF shut out a customer | The host's addresses come from the table `local`. |
 | Circuits that cannot match | Patterns and labels are refused. The log names a missing circuit, or one with a master. |
-| The unit flushed another program's routes | The hold time makes that needless. |
+| The unit flushed another program's routes | The backstop makes that needless. |
 | A host's IPv6 route was taken for the default one whose object it shares | The router's own table throws it too. |
 
-**Left.** Without `[capture]`, a route of the operator's into the device can still take a link's encrypting tunnel: nothing tells its packets from a customer's.
+The tests of VRFs, bonds, shared routes and the source check passed on Debian 12's Linux 6.1, under qemu.
