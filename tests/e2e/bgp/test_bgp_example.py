@@ -10,7 +10,7 @@ from bgp_speakers import Bird, Frr
 from borders import CIRCUITS, CUSTOMER, NEAR_NORTH, NEAR_SOUTH, PAGE, SPEAKERS, Borders, from_page
 from known_issues import expect_owed, known_issue
 from routers import wait_for
-from test_bgp_tables import wait_for_metrics
+from test_bgp_tables import wait_for_exits, wait_for_metrics
 from test_sentinel import sentinel_of
 from test_wrong_exits import BORDER
 from wired_hosts import Host, endpoint
@@ -123,6 +123,14 @@ def test_the_example_carries_traffic_through_a_failure_of_each_part(borders):
 
     borders.hosts["customer"].sh("ip link set edge down")
     wait_until_all_is_well(borders)
+
+
+def test_a_border_is_a_backup_again_after_its_upstreams_interface_was_down(borders):
+    wait_for_exits(borders, "north", "south")
+    borders.hosts["south"].sh("ip link set upstream1 down")
+    wait_for_exits(borders, "north")
+    borders.hosts["south"].sh("ip link set upstream1 up")
+    wait_for_exits(borders, "north", "south")
 
 
 def test_a_border_that_stays_crashed_draws_no_traffic(borders):
@@ -362,6 +370,7 @@ def test_no_route_changes_when_a_router_restarts_or_stalls(network, kind):
     wait_until_all_is_well(borders)
     wait_until_south_goes_by_edge(borders)
     wait_for_metrics(borders, 20, 10)
+    wait_for_exits(borders, "north", "south")
     watches = [borders.watch_routes(name) for name in SPEAKERS]
     wait_for(lambda: time.sleep(3) or not any([changes() for changes in watches]), "BGP to settle")
     for name in "edge", "north", "south":

@@ -3,7 +3,7 @@ import json
 
 import pytest
 
-from borders import CUSTOMER, NEAR_NORTH, NEAR_SOUTH, Borders
+from borders import CUSTOMER, NEAR_NORTH, NEAR_SOUTH, SPEAKERS, Borders
 from routers import wait_for
 
 pytestmark = pytest.mark.root
@@ -32,12 +32,23 @@ def borders(network):
     return with_upstreams(Borders(network))
 
 
+def wait_for_exits(borders, *names):
+    def exits(router):
+        return sorted(each["router"]["name"] for each in router.json("show", "exits"))
+
+    for name in {*SPEAKERS} - {*names}:
+        wait_for(lambda: exits(borders.routers[name]) == sorted(2 * names), "the flooded default routes")
+
+
 def with_upstreams(made):
     for name, net, number in ("first", 16, 1), ("second", 16, 2), ("customer", 17, 3):
         made.hosts[name].sh(f"ip route add default via 172.{net}.{number}.1;"
                             f"ip route add default via fd00:{net}:{number}::1")
-    route(made, "north", DEFAULT, "first")
-    route(made, "south", DEFAULT, "second")
+    for name, upstream in ("north", "first"), ("south", "second"):
+        route(made, name, DEFAULT, upstream)
+        for gateway in GATEWAYS[upstream]:
+            made.hosts[name].sh(f"ip route add default via {gateway} table 103")
+    wait_for_exits(made, "north", "south")
     return made
 
 
