@@ -8,6 +8,7 @@
 
 #include "core/forward/forwarding_table.hpp"
 #include "core/forward/ip_packet.hpp"
+#include "core/forward/packet_sizes.hpp"
 #include "core/forward/prefix_cover.hpp"
 #include "core/forward/recent_deliveries.hpp"
 
@@ -31,12 +32,17 @@ class EdgePolicy {
     PrefixCover addresses;   // Known only while it takes its own packets back.
     bool needs_guard =
         false;  // It does so only for the router's sake, and no other's packet may pass for one.
+    bool (*has_own_exit)(const IpAddress&) = nullptr;  // A border's. Any thread may ask.
+    std::shared_ptr<PacketSizes> sizes = std::make_shared<PacketSizes>();
   };
 
   EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries);
   EdgePolicy(Settings settings, std::shared_ptr<RecentDeliveries> deliveries, Host host);
 
   bool is_border() const { return host_.is_border; }
+  bool has_own_exit(const IpAddress& source) const {
+    return host_.has_own_exit != nullptr && host_.has_own_exit(source);
+  }
   bool is_from_host(ByteView packet) const { return host_.addresses.contains(source_of(packet)); }
   bool poses_as_host(ByteView packet) const {
     return host_.needs_guard && is_ipv4(packet) && is_from_host(packet);
@@ -52,6 +58,7 @@ class EdgePolicy {
   }
   // The packet's own destination if no address will do, since the way back accepts that one.
   IpAddress icmp_source_for(ByteView packet) const;
+  PacketSizes& sizes() const { return *host_.sizes; }
   RecentDeliveries& deliveries() const { return *deliveries_; }
 
  private:
