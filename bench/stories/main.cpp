@@ -15,6 +15,8 @@ namespace {
 // TCP that gets less of its access link's rate has lost the difference.
 constexpr double kOwedToTransfers = 0.75;
 constexpr double kPacketsPerMegabit = 125;
+// Seeds that differ by a multiple of this give one story with other timings.
+constexpr std::uint64_t kRedraw = 1'000'000'000;
 
 struct Tally {
   const StoryRecord& record;
@@ -42,11 +44,11 @@ struct Tally {
 
 LoadStory draw(std::string_view kind, std::uint64_t seed) {
   if (kind == "mesh") return draw_mesh(seed);
+  if (kind == "harsh") return draw_harsh_story(seed);
   if (kind == "ways" || kind == "noisy") return draw_story_with_room(seed);
   LoadStory story = draw_wide_story(seed);
   for (std::uint64_t again = 1; kind == "tcp" && story.demands[0].owners.size() > 1; ++again)
     story = draw_wide_story(seed + (again << 32U));
-  story.seed = seed;
   return story;
 }
 
@@ -65,7 +67,8 @@ void judge_as_first_demand(StoryRecord& record, const Transfer& transfer, double
 // Seed; the shares lost 2 to 5 s, 5 to 10 s and from 10 s after the last step; packets lost and sent in all;
 // seconds from the last step to the last loss; changes of cost.
 std::string line_for(std::string_view kind, std::uint64_t seed, Duration after, std::ostream* log) {
-  LoadStory story = draw(kind, seed);
+  LoadStory story = draw(kind, seed % kRedraw);
+  story.seed = seed;
   const Duration last = story.steps.back().at;
   if (kind == "noisy") add_noise(story, last + after);
   const double transfer_mbps = kind == "tcp" ? turn_into_transfer(story, last + after) : 0;
@@ -91,7 +94,9 @@ int run(int argc, char** argv) {
   unsigned seconds = 10;
   std::vector<std::uint64_t> seeds;
   CLI::App app("Plays drawn stories of faults and surges in virtual time. sum.py sums up what it prints.");
-  app.add_option("kind", kind)->required()->check(CLI::IsMember({"ways", "noisy", "mesh", "wide", "tcp"}));
+  app.add_option("kind", kind)
+      ->required()
+      ->check(CLI::IsMember({"ways", "noisy", "mesh", "wide", "tcp", "harsh"}));
   app.add_option("first", first, "The first seed")->required();
   app.add_option("count", count, "How many. With 0, the first is played with its log")->required();
   app.add_option("seconds", seconds, "Played after the last step")->capture_default_str();

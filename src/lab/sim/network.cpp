@@ -58,7 +58,8 @@ Network::Network(const Scenario& scenario, const Hosts& hosts, std::ostream* log
                     troubled_ports_,
                     diary_,
                     [this](RouterIndex router) { return settings_of(router); },
-                    scenario.trail_rule},
+                    scenario.trail_rule,
+                    std::move(additions.read_data)},
       has_ticks_(scenario.modes.size() >= hosts.least_routers_for_ticks),
       threads_(hosts.threads != 0 ? hosts.threads : usable_cores()) {
   if (log != nullptr) threads_ = 1;

@@ -10,10 +10,11 @@
 
 namespace plantain::sim {
 
-// For a driver that needs settings or traffic which no scenario can describe. Either may be empty.
+// For a driver that needs settings or traffic which no scenario can describe. Any may be empty.
 struct Additions {
   std::function<void(RouterSettings&)> configure;
   Receiver receive;
+  DataReader read_data;
 };
 
 class Network {

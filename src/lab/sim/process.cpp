@@ -112,12 +112,15 @@ void Process::run_data() {
   forwarder_.set_time(fabric_.now() + clock_lead_);
   install_due_table();
   for (const PortNumber port : std::exchange(links_to_check_, {})) forwarder_.check_link(port);
-  for (const Datagram& datagram : fabric_.read(router_, Channel::kData)) forwarder_.receive(datagram.bytes);
+  std::vector<Datagram>& arrived = fabric_.read(router_, Channel::kData);
+  const Instant read_on =
+      surroundings_.read_data ? surroundings_.read_data(router_, arrived, forwarder_) : kNever;
+  for (const Datagram& datagram : arrived) forwarder_.receive(datagram.bytes);
   for (Datagram& packet : fabric_.read_customers(router_)) forwarder_.inject(packet.bytes);
   const Instant due = forwarder_.advance();
   const Instant new_ports = ports_due_ > fabric_.now() ? ports_due_ : kNever;
-  fabric_.sleep(router_, Thread::kData, std::min(due == kNever ? kNever : due - clock_lead_, new_ports),
-                fabric_.now());
+  fabric_.sleep(router_, Thread::kData,
+                std::min({due == kNever ? kNever : due - clock_lead_, new_ports, read_on}), fabric_.now());
 }
 
 void Process::install_due_table() {

@@ -21,6 +21,9 @@ namespace plantain::sim {
 // The newest that each router has made, by KeyRange::number_of(). All who store one share its bytes.
 using Originals = std::unordered_map<std::uint32_t, Advert>;
 
+// Sees what a router's data thread is about to read, and may hold some back. Returns when to call it again.
+using DataReader = std::function<Instant(RouterIndex, std::vector<Datagram>&, Forwarder&)>;
+
 // What all processes of a run share.
 struct Surroundings {
   Fabric& fabric;
@@ -33,6 +36,7 @@ struct Surroundings {
   // What the router's configuration file says now.
   std::function<RouterSettings(RouterIndex)> settings_of;
   bool legacy_trail_rule = true;
+  DataReader read_data;
 };
 
 // What outlives a process.

@@ -16,12 +16,19 @@ constexpr double kFullest = 0.8;
 // Repair mends all of this.
 constexpr double kSlightLoss = 0.03;
 
+// And all of this, in the room that it leaves.
+constexpr double kHiddenLoss = 0.15;
+
+enum class Breadth : std::uint8_t { kNarrow, kWide, kHarsh };
+
 // Two or three ways lead from the source to an owner, in order of cost. Only in a wide story may they share a
 // link.
 class Author {
  public:
-  Author(Random& random, bool is_wide)
-      : random_(random), is_wide_(is_wide), traffic_(random.chance(0.1) ? between(20, 30) : between(3, 8)) {
+  Author(Random& random, Breadth breadth)
+      : random_(random),
+        is_wide_(breadth >= Breadth::kWide),
+        traffic_(random.chance(0.1) ? between(20, 30) : between(3, 8)) {
     story_.modes = {draw_mode(), draw_mode()};
     story_.demands = {{kSource, {kOwner}}};
     const double stated_share = one_of(random_, {0.0, 0.6, 1.0, 1.0});
@@ -37,6 +44,10 @@ class Author {
     }
     for (std::uint64_t left = random_.below(5) + (is_wide_ ? 2 : 0); left > 0; --left) {
       wait(3s, 6s);
+      if (breadth == Breadth::kHarsh && random_.chance(0.35)) {
+        (this->*one_of(random_, {&Author::starve, &Author::starve, &Author::spoil_unseen}))();
+        continue;
+      }
       if (is_wide_ && random_.chance(0.3)) {
         (this->*one_of(random_, {&Author::flap, &Author::flap, &Author::cut, &Author::drain}))();
         continue;
@@ -60,8 +71,10 @@ class Author {
       bool is_faulty = false;
       for (const LinkIndex link : way) {
         const Line& line = lines_[link];
-        const bool is_out = line.is_cut || drained_ == story_.links[link].b;
-        rate = std::min(rate, line.loss > kSlightLoss || is_out ? 0 : line.mbps);
+        const bool is_out =
+            line.is_cut || drained_ == story_.links[link].b || starved_ == story_.links[link].b;
+        const double share = line.loss > kHiddenLoss || is_out ? 0 : line.loss > kSlightLoss ? 0.7 : 1;
+        rate = std::min(rate, share * line.mbps);
         is_lossy |= line.loss > 0;
         is_faulty |= is_out || line.loss > 0 || (line.is_known && line.mbps < story_.links[link].mbps);
       }
@@ -139,6 +152,18 @@ class Author {
     const LinkIndex link = link_to_strike();
     act(LoadStory::SetLoss{link, lines_[link].loss = one_of(random_, {kSlightLoss, kSlightLoss, 0.4})});
   }
+  void spoil_unseen() {
+    const LinkIndex link = link_to_strike();
+    act(LoadStory::SetLoss{link, lines_[link].loss = kHiddenLoss});
+  }
+  // Or ends that.
+  void starve() {
+    if (starved_) return act(LoadStory::Starve{*std::exchange(starved_, std::nullopt)});
+    const auto way = std::ranges::find(ways_, 2U, &std::vector<LinkIndex>::size);
+    if (way == ways_.end()) return;
+    act(LoadStory::Starve{starved_.emplace(story_.links[way->front()].b),
+                          std::max(2.0, traffic_ * between(0.3, 0.8))});
+  }
   void mend() {
     const LinkIndex link = random_.below(lines_.size());
     act(LoadStory::SetRate{link, lines_[link].mbps = story_.links[link].mbps});
@@ -207,13 +232,14 @@ class Author {
   std::vector<Line> lines_;          // By link, as they are now.
   std::vector<LinkIndex> branches_;  // The last links of ways that begin as another does.
   std::optional<RouterIndex> drained_;
+  std::optional<RouterIndex> starved_;
   Duration now_{};
 };
 
-LoadStory draw(std::uint64_t seed, bool is_wide) {
+LoadStory draw(std::uint64_t seed, Breadth breadth) {
   Random random(seed);
   for (;;) {
-    const Author author(random, is_wide);
+    const Author author(random, breadth);
     if (!author.has_room()) continue;
     LoadStory story = author.story();
     story.seed = seed;
@@ -223,7 +249,8 @@ LoadStory draw(std::uint64_t seed, bool is_wide) {
 
 }  // namespace
 
-LoadStory draw_story_with_room(std::uint64_t seed) { return draw(seed, false); }
-LoadStory draw_wide_story(std::uint64_t seed) { return draw(seed, true); }
+LoadStory draw_story_with_room(std::uint64_t seed) { return draw(seed, Breadth::kNarrow); }
+LoadStory draw_wide_story(std::uint64_t seed) { return draw(seed, Breadth::kWide); }
+LoadStory draw_harsh_story(std::uint64_t seed) { return draw(seed, Breadth::kHarsh); }
 
 }  // namespace plantain::sim

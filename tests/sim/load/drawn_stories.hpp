@@ -9,5 +9,7 @@ namespace plantain::sim {
 LoadStory draw_story_with_room(std::uint64_t seed);
 // Also with classes, drains, cuts, flaps and ways that share a link.
 LoadStory draw_wide_story(std::uint64_t seed);
+// Also with starved routers, and links that lose 15%.
+LoadStory draw_harsh_story(std::uint64_t seed);
 
 }  // namespace plantain::sim

@@ -11,6 +11,7 @@
 #include "core/wire/load_report.hpp"
 #include "core/wire/overrun_report.hpp"
 #include "lab/sim/network.hpp"
+#include "sim/load/slow_reader.hpp"
 
 namespace plantain::sim {
 namespace {
@@ -56,9 +57,13 @@ class Player {
         from_(from),
         log_(log),
         scenario_(scenario_of(story, to)),
+        readers_(story.modes.size()),
         network_(scenario_, {}, log,
                  {[this](RouterSettings& settings) { configure(settings); },
-                  [this](RouterIndex /*router*/, ByteView packet) { return receive(packet); }}),
+                  [this](RouterIndex /*router*/, ByteView packet) { return receive(packet); },
+                  [this](RouterIndex router, std::vector<Datagram>& arrived, Forwarder& forwarder) {
+                    return readers_[router].read(arrived, forwarder, network_.now());
+                  }}),
         senders_(story.demands.size()),
         gaps_(story.demands.size()),
         record_{
@@ -141,6 +146,7 @@ class Player {
     network_.play(
         {.kind = drain.is_drained ? EventKind::kDrain : EventKind::kUndrain, .router = drain.router});
   }
+  void take(const LoadStory::Starve& starve) { readers_[starve.router].set_rate(starve.mbps); }
   void take(const LoadStory::Restart& restart) {
     network_.play({.kind = EventKind::kRestart, .router = restart.router, .disk = Disk::kEmpty});
   }
@@ -225,6 +231,7 @@ class Player {
   std::ostream* log_;
   std::uint8_t tables_ = 0;
   Scenario scenario_;
+  std::vector<SlowReader> readers_;
   Network network_;
   Agenda senders_;
   std::vector<Duration> gaps_;
@@ -252,6 +259,10 @@ std::string words_for(const LoadStory::SetCut& cut) {
 }
 std::string words_for(const LoadStory::SetDrain& drain) {
   return fmt::format("r{} is {}", drain.router, drain.is_drained ? "drained" : "undrained");
+}
+std::string words_for(const LoadStory::Starve& starve) {
+  return starve.mbps > 0 ? fmt::format("r{} reads {:.2f} Mbit/s", starve.router, starve.mbps)
+                         : fmt::format("r{} has enough CPU", starve.router);
 }
 std::string words_for(const LoadStory::Restart& restart) {
   return fmt::format("r{} restarts", restart.router);

@@ -53,12 +53,17 @@ struct LoadStory {
     RouterIndex router = 0;
     bool is_drained = true;
   };
+  // It reads its links only so fast. 0 ends that.
+  struct Starve {
+    RouterIndex router = 0;
+    double mbps = 0;
+  };
   struct Restart {
     RouterIndex router = 0;
   };
   struct Step {
     Duration at{};
-    std::variant<Offer, SetRate, SetLoss, SetCut, SetDrain, Restart> action;
+    std::variant<Offer, SetRate, SetLoss, SetCut, SetDrain, Starve, Restart> action;
   };
 
   std::uint64_t seed = 1;
