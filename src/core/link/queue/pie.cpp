@@ -70,11 +70,10 @@ QueueVerdict Pie::judge(std::size_t queued_bytes, bool is_ecn_capable, bool is_o
   QueueVerdict verdict = draw(bytes, is_ecn_capable);
   if (verdict == QueueVerdict::kDrop && drains_unaided() && bytes <= kLimitInTargets * target_bytes_)
     verdict = is_ecn_capable ? QueueVerdict::kMark : QueueVerdict::kQueue;
-  // A flood heeds no drop, and a longer queue would only slow the search for the link's rate. TCP that starts
-  // sends twice what fits.
+  // A flood heeds no drop, so none is owed. TCP that starts sends twice what fits.
   const bool is_flood = lately_.dropped > kDroppedOfAFlood * lately_.judged;
   if (is_short(bytes) || is_flood) drops_owed_ = 0;
-  if (is_of_light_flow && !is_flood && verdict == QueueVerdict::kDrop) {
+  if (is_of_light_flow && verdict == QueueVerdict::kDrop) {
     drops_owed_ += drops_owed_ < std::min(kMostOwed, target_bytes_ / 2 / kUsualDatagram) ? 1 : 0;
     verdict = QueueVerdict::kQueue;
   } else if (!is_of_light_flow && verdict == QueueVerdict::kQueue && drops_owed_ > 0 && !drains_unaided()) {
