@@ -89,7 +89,7 @@ DetourSearch::DetourSearch(const Graph& graph, NodeIndex source, const EdgePrice
       search_round_full_links_.emplace(graph, source);
   }
   for (EdgeIndex edge = 0; search_round_full_links_ && edge < prices.size(); ++edge) {
-    if (prices[edge] >= kPriceWhenFull) search_round_full_links_->penalize(edge, kUnusable);
+    if (prices[edge] >= kPriceToUseShrunkenLink) search_round_full_links_->penalize(edge, kUnusable);
   }
   priced_tree_ = RouteTree(Graph{graph.shape, EdgeCosts(costs)}, source);
 }
@@ -123,7 +123,7 @@ std::optional<Detours> DetourSearch::find(NodeIndex egress, const PathGroup* pla
     found->other_exit = if_short_enough(search_.find_beside(EdgeSpan(found->best).first(1), query));
   if (planned != nullptr && planned->status() == PairStatus::kFound)
     found->partner = if_short_enough(search_.find_beside(found->best, query));
-  if (dearest_price(prices_, found->best) >= kPriceWhenFull)
+  if (dearest_price(prices_, found->best) >= kPriceToUseShrunkenLink)
     found->by_shrunken_link = find_by_shrunken_link(query);
   return found;
 }

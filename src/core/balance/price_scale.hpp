@@ -16,6 +16,8 @@ inline constexpr double kPriceWhenFull = 5;
 inline constexpr double kPriceOfThinFloor = kPriceWhenFull + 1.5;
 // And by this to one bucket, if the link asks for that.
 inline constexpr double kPriceOfLeastFloor = kPriceWhenFull + 4.15;
+// From here on a path gives way to one over a link that is out (rule B7).
+inline constexpr double kPriceToUseShrunkenLink = 1.5;
 
 // A fuller link has little room to offer.
 inline constexpr double kFullLoad = 0.9;

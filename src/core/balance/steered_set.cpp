@@ -23,8 +23,8 @@ constexpr double kNewcomersWeight = 0.3;
 constexpr int kMostTakenFromPair = kPairBuckets;
 // With less, 300 flows all miss a path more than once in a million times.
 constexpr double kThinShare = 0.05;
-// Such a detour takes next to nothing until the other ways are nearly full.
-constexpr double kLengthByShrunkenLink = kPriceWhenFull + 1;
+// Such a detour takes little until the other ways have had to raise their prices.
+constexpr double kLengthByShrunkenLink = kPriceToUseShrunkenLink + 1;
 constexpr double kNoWay = std::numeric_limits<double>::infinity();
 
 // Cost and price together, in units of price.
