@@ -75,6 +75,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [Sparing light flows beside TCP](light-flows.md)
 - [One state machine for a link's health](link-health.md)
 - [Measuring what a link's leaving does](link-trials.md)
+- [Trials that had nothing to gain](bug-trials-with-nothing-to-gain.md)
 - [Telling a lossy link from a clean one](lossy-links.md)
 - [Faults that were left in the verdict on shrunken links](probes-and-buckets.md)
 - [Proving a rate from the first dip](proving-a-rate.md)

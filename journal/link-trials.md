@@ -23,9 +23,7 @@ No build after the first was measured on thousands of untouched stories. The lat
 
 On 115 hard stories with four draws each, 31 runs lasted halfway through the changes, with a mean loss of 0.10%. At the end 42 did, with 0.43%. Which change cost that is not known.
 
-**Worse than 0.10.0, on real routers.** A link that loses 12 to 15%, which repair hides, counts as harmful and leaves.
-As the way round of a shrunken link it cost 10 to 14% against nothing. With a way round that others fill every 3 s, it cost 7% against 0.5%.
-The harm that decides is the worst case, and the likely one (`LossGauge::likely_harm`) is the thing to try.
+That build was worse than 0.10.0 in four ways on real routers: see [their mends](bug-trials-with-nothing-to-gain.md).
 
 ## What 0.10.0's judges bought
 

@@ -276,6 +276,14 @@ TEST_F(Triangle, HarmfulLossIsCostedOutUntilItEnds) {
   EXPECT_LT(until_route_is(1), 3s);
 }
 
+TEST_F(Triangle, LossIsHarmfulFromAboutEightPercent) {
+  unsigned sent = 0;
+  lose_from_0_to_1([&](const Flight&) { return ++sent % 25 == 0; });
+  EXPECT_EQ(net.run_until([&] { return net[0].route_to(1) != 1; }, 20s), 20s);
+  lose_from_0_to_1([&](const Flight&) { return net.chance(0.12); });
+  EXPECT_LT(until_route_is(2), 3s);
+}
+
 TEST_F(Triangle, RareLossIsTolerated) {
   lose_from_0_to_1([&](const Flight&) { return net.chance(0.0002); });
   EXPECT_EQ(net.run_until([&] { return net[0].route_to(1) != 1; }, 120s), 120s);

@@ -59,6 +59,13 @@ double DeliveryLog::sent_rate(std::size_t span) const {
   return admitted_rate(span) - rate_of(&LinkReading::queued_bytes, span);
 }
 
+bool DeliveryLog::serves_voice() const {
+  constexpr double kSmallestCall = 2500;
+  return covers(kGlance) && rate_of(&LinkReading::expedited_bytes, kGlance) > kSmallestCall &&
+         rate_of(&LinkReading::expedited_refusals, kGlance) == 0 &&
+         rate_of(&LinkReading::expedited_bytes, kGlance) < rate_of(&LinkReading::delivered_bytes, kGlance);
+}
+
 // A link that delivers nothing is silent, which is for its timers to judge.
 bool DeliveryLog::mostly_delivers_with(std::size_t span, bool (*condition)(const LinkReading&)) const {
   if (!covers(span)) return false;

@@ -41,6 +41,8 @@ class DeliveryLog {
   Carriage outcome(std::size_t span) const;
   bool has_repaired(std::size_t span) const { return rate_of(&LinkReading::repairs, span) > 0; }
   bool has_refused(std::size_t span) const { return rate_of(&LinkReading::refused_bytes, span) > 0; }
+  // It carries at least a call, and drops none of it.
+  bool serves_voice() const;
   double offered_rate(std::size_t span) const { return rate_of(&LinkReading::offered_bytes, span); }
   double received_rate(std::size_t span) const { return rate_of(&LinkReading::received_bytes, span); }
   double admitted_rate(std::size_t span, std::size_t ago = 0) const;  // Sent or queued.

@@ -17,6 +17,7 @@ void LinkKin::note_new_costs(std::span<const Address> left, Instant now) {
   heirs_.clear();
   in_series_.clear();
   is_steered_.reset();
+  lacks_way_until_ = {};
 }
 
 void LinkKin::follow_bequest(const LinkOnMap& map, Instant overflow_began, Instant now) {
@@ -51,6 +52,14 @@ bool LinkKin::is_in_series(const LinkOnMap& map, Address other) {
   if (is_new && map.edge() != kNoEdge && edge != kNoEdge && other != map.link)
     known->second = share_a_route(map.graph, map.edge(), edge);
   return known->second;
+}
+
+// Owners come and go with no change of cost.
+bool LinkKin::may_have_way_round(const LinkOnMap& map, Instant now) {
+  if (now >= lacks_way_until_ && map.knows_all_owners && map.edge() != kNoEdge &&
+      way_round(map.graph, map.edge(), map.owner_sets, kSuspectPenalty) == WayRound::kNone)
+    lacks_way_until_ = now + 500ms;
+  return now >= lacks_way_until_;
 }
 
 bool LinkKin::is_steered(const LinkOnMap& map) {

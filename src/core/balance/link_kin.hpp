@@ -22,6 +22,7 @@ struct LinkOnMap {
   Cost cost = 0;  // As configured.
   const Graph& graph;
   const OwnerSets& owner_sets;
+  bool knows_all_owners = false;
 
   EdgeIndex edge() const { return graph.shape->edge_at(link); }
   bool is_out(Address other) const {
@@ -40,6 +41,7 @@ class LinkKin {
   // Whether `other` can have got its traffic, or with `both_ways` that of the other direction.
   bool is_heir(const LinkOnMap& map, Address other, bool both_ways);
   bool is_in_series(const LinkOnMap& map, Address other);
+  bool may_have_way_round(const LinkOnMap& map, Instant now);
   // An upgraded router stands where its way round forks, and may relieve it by prices.
   bool is_steered(const LinkOnMap& map);
   // It has overflowed with the traffic of a link that is still out, and has a way round of its own.
@@ -50,6 +52,7 @@ class LinkKin {
   absl::btree_map<std::pair<Address, bool>, bool> heirs_;
   absl::btree_map<Address, bool> in_series_;
   std::optional<bool> is_steered_;
+  Instant lacks_way_until_{};
   absl::btree_map<Address, Instant> just_left_;
   std::optional<Address> bequeather_;
 };

@@ -29,8 +29,6 @@ constexpr double kSlightSpell = 0.15;
 constexpr double kMargin = 0.1;
 // Traffic that has fallen to this share has changed.
 constexpr double kFallenShare = 0.7;
-// What promise 3 allows.
-constexpr double kAllowedLoss = 1e-3;
 
 // A direction that is full takes a slight loss for congestion, so only its other end may find the grade.
 bool is_other_end_unaware(const LinkTrial::Scene& scene, Instant now) {
@@ -45,7 +43,9 @@ bool is_other_end_unaware(const LinkTrial::Scene& scene, Instant now) {
 void LinkTrial::note(const Scene& scene, Instant now) {
   LinkMeter& meter = scene.meter;
   if (meter.gauge.is_graded()) last_graded_ = now;
-  const bool overflows = advice_.remedy == Remedy::kNone && !meter.gauge.present().is_responsive();
+  // Voice passes the overflow, and would have to take the way round too, however long that is.
+  const bool overflows =
+      advice_.remedy == Remedy::kNone && meter.gauge.is_flooded() && !meter.log.serves_voice();
   const Duration spell = kShortestReadingInterval * static_cast<int>(meter.gauge.readings_with_loss());
   kin_.follow_bequest(scene.map, overflows ? now - spell : kNever, now);
   if (advice_.remedy == Remedy::kNone) return consider_leaving(scene, now);
@@ -73,10 +73,18 @@ bool LinkTrial::is_suspected(const LossGauge& gauge, const Carriage& loss, Insta
          (was_graded(now) && (!loss.is_responsive() || turns_.has_been_troubled_since(last_graded_, now)));
 }
 
+// It lost nothing that repair did not hide, so it has nothing to set against what others lose.
+bool LinkTrial::is_precaution(const LinkMeter& meter) const {
+  return advice_.remedy != Remedy::kNone && absence_.was_harmful && meter.gauge.does_repair_hide_loss() &&
+         !meter.shrink.is_left() && absence_.before.is_responsive() && absence_.lost_in_series.empty();
+}
+
 // A loss that has only just begun may be the doing of the link's other end, or of a link that left before it.
 void LinkTrial::follow_baseline(const Scene& scene, Instant now) {
   const EdgeIndex edge = scene.map.edge();
-  if (edge == kNoEdge || scene.map.graph.costs[edge] >= kLossyPenalty) return;
+  if (edge == kNoEdge || scene.map.graph.costs[edge] >= kLossyPenalty) last_avoided_ = now;
+  // What its traffic lost elsewhere is still flooded for a moment.
+  if (now < last_avoided_ + kSettling / 2) return;
   baseline_.clear();
   for (const auto& [link, entry] : scene.board.links()) {
     if (entry.fact.lost > 0 && (need_ || now - kSettling > entry.since)) baseline_[link] = entry.fact.lost;
@@ -90,18 +98,17 @@ LinkTrial::Rise LinkTrial::rise_elsewhere(const Scene& scene, Instant now) {
   for (const auto& [link, entry] : scene.board.links()) {
     const Overrun& fact = entry.fact;
     // A faulty link is about to leave in its turn.
-    if (link == scene.map.link || fact.lost == 0 || (fact.has_shrunk && now - kSettling < entry.since))
-      continue;
-    // A harmful link has left with its explicit paths, and prices must divide their traffic anew.
-    if (absence_.was_harmful && absence_.was_steered && now - kTimeForPrices < entry.since) continue;
+    const bool may_leave_soon = fact.has_shrunk && now - kSettling < entry.since;
+    if (link == scene.map.link || fact.lost == 0 || (may_leave_soon && !is_precaution(scene.meter))) continue;
     // One that is out too has its traffic only for want of a better way, whenever its loss began.
     const bool is_stuck = now > absence_.since + kTimeForPrices && scene.map.is_out(link);
-    const auto found = is_stuck ? baseline_.end() : baseline_.find(link);
+    const auto found = is_stuck || is_precaution(scene.meter) ? baseline_.end() : baseline_.find(link);
     const double former = found != baseline_.end() ? found->second : 0;
     double more = fact.lost - former;
     if (former > 0 && more < kLossCoarseness * (fact.lost + fact.delivered)) continue;
     // It was full already, and has got far more than the link ever had.
-    if (found != baseline_.end() && now > absence_.since + kTrialTime && more > 2 * absence_.before.offered())
+    if (former > 0 && advice_.remedy == Remedy::kDearer && now > absence_.since + kTrialTime &&
+        more > 2 * absence_.before.offered())
       continue;
     // TCP loses little wherever it is, and shows a smaller way only by sending less.
     if (absence_.had_transfers && Carriage{fact.delivered, fact.lost}.is_responsive()) more = 0;
@@ -131,7 +138,7 @@ bool LinkTrial::has_own_cause(const Scene& scene, Instant now) {
   if (gauge.is_harmful() || (is_other_end_unaware(scene, now) && may_be_last_resort(scene, now))) return true;
   if (scene.meter.shrink.falls_short() && (own.lost > 2 * own.delivered || !awaits_prices())) return true;
   if (!gauge.loses_now() || readings < kReadingsToLeave) return false;
-  if (kin_.has_bequest() && !own.is_responsive() && readings > kReadingsToLeave) return true;
+  if (kin_.has_bequest() && gauge.is_flooded() && readings > kReadingsToLeave) return true;
   return is_suspected(gauge, own, now) && (need_ || turns_.endured() > kSlightSpell * own.offered()) &&
          !awaits_prices();
 }
@@ -168,7 +175,10 @@ void LinkTrial::consider_leaving(const Scene& scene, Instant now) {
   if (lost <= kAllowedLoss * own.delivered) lost = 0;
   turns_.note(lost, now);
   if (need_ && !ends_need(scene, lost, now)) return;
-  if (has_cause) return leave(scene, std::move(series.lost), now);
+  // A last resort moves the other direction too.
+  if (has_cause && (scene.meter.gauge.is_harmful() || is_other_end_unaware(scene, now) ||
+                    kin_.may_have_way_round(scene.map, now)))
+    return leave(scene, std::move(series.lost), now);
   if (!is_faulty && lost == 0) need_.reset();
 }
 
@@ -185,10 +195,15 @@ bool LinkTrial::ends_need(const Scene& scene, double lost, Instant now) {
   const Duration to_share = (lost < kFallenShare * absence_.before.lost ? 2 : 1) * kTimeForPrices;
   if (age < (need_->is_to_share ? to_share : turns_.is_trial() ? kBurst : kSettling)) return false;
 
+  // With nothing to gain, it stays though the culprit has a lull.
+  if (gauge.does_repair_hide_loss() && turns_.endured() <= kSlightSpell * own.offered() &&
+      (age < kLongestWait || scene.map.is_out(need_->culprit)))
+    return false;
+
   const Overrun culprit = scene.board.fact_of(need_->culprit);
   need_->doubts_room &= culprit.is_over || absence_.was_steered;
   if (culprit.is_over && !need_->doubts_room && culprit.room > (1 + kMargin) * own.delivered) {
-    last_resort_wait_ = {};
+    if (!gauge.is_harmful() || !gauge.does_repair_hide_loss()) last_resort_wait_ = {};
     need_->has_room = true;
     return lost > 0 || !need_->is_to_share;
   }
@@ -244,14 +259,16 @@ void LinkTrial::leave(const Scene& scene, Losses lost_in_series, Instant now) {
 bool LinkTrial::may_be_last_resort(const Scene& scene, Instant now) const {
   const LossGauge& gauge = scene.meter.gauge;
   const Carriage& own = gauge.present();
+  if (last_resort_wait_ == 0s) return true;
+  if (gauge.is_harmful() && gauge.does_repair_hide_loss())
+    return now >= last_resort_changed_ + kLongestWait && !scene.map.is_out(last_resort_culprit_);
   const bool harms =
       gauge.is_harmful() && gauge.traffic() > kLeastTraffic && now > turns_.switched() + kSettling;
   const Overrun culprit = scene.board.fact_of(last_resort_culprit_);
   const bool has_room =
       culprit.is_over &&
       culprit.room > std::max<double>(own.offered(), scene.board.fact_of(scene.map.far_end).delivered);
-  return last_resort_wait_ == 0s ||
-         now >= last_resort_changed_ + (harms || has_room ? last_resort_wait_ : kLongestWait);
+  return now >= last_resort_changed_ + (harms || has_room ? last_resort_wait_ : kLongestWait);
 }
 
 // A last resort also moves explicit paths, and the other direction. It is one only while that harms nobody.
@@ -309,7 +326,9 @@ void LinkTrial::consider_returning(const Scene& scene, const Rise& rise, Instant
   turns_.note(rise.lost, now);
   absence_.rise_since = rise.culprit ? std::min(absence_.rise_since, now) : kNever;
   const Duration age = now - absence_.since;
-  if (!rise.culprit || age < kGlanceTime || before.offered() <= kLeastTraffic / 2) return;
+  if (!rise.culprit || age < kGlanceTime) return;
+  if (is_precaution(scene.meter) && !Carriage{rise.offered - rise.lost, rise.lost}.is_responsive())
+    return come_back(scene, rise, true, false, now);
 
   // Traffic that has filled far more room than it seemed to need had been holding back.
   if (age < kTimeForPrices && rise.taken > 2 * before.offered())
@@ -318,8 +337,6 @@ void LinkTrial::consider_returning(const Scene& scene, const Rise& rise, Instant
   unspared_.clear();
   for (const auto& [link, lost] : absence_.lost_in_series)
     spared += lost - (unspared_[link] = scene.board.fact_of(link).lost);
-  // Prices fill it as it is.
-  if (scene.meter.shrink.is_left() && own.delivered > kFallenShare * before.delivered) return;
   // The less worse it is, the longer others get to leave in their turn.
   const bool undoes = turns_.is_trial() && age < kTimeForPrices && rise.lost < 2 * before.offered() &&
                       rise.lost > (1 + kMargin) * std::max(spared, 0.0) &&
@@ -332,10 +349,15 @@ void LinkTrial::consider_returning(const Scene& scene, const Rise& rise, Instant
     // TCP loses little, so a trial would only slow it down.
     if ((absence_.had_transfers && risk > 0) || !turns_.has_turn(scene.map.link, risk, now)) return;
   }
+  come_back(scene, rise, undoes, is_to_share, now);
+}
+
+void LinkTrial::come_back(const Scene& scene, const Rise& rise, bool undoes, bool is_to_share, Instant now) {
+  const bool is_recent = now < absence_.since + 2 * kTrialTime;
   need_ = {.culprit = *rise.culprit,
            .lost_there = scene.board.fact_of(*rise.culprit).lost,
            .lost_by_leaving = rise.lost,
-           .most_offered = std::max(rise.lost, age < 2 * kTrialTime ? before.offered() : 0),
+           .most_offered = std::max(rise.lost, is_recent ? absence_.before.offered() : 0),
            .doubts_room = undoes && absence_.saw_room,
            .is_to_share = is_to_share,
            .was_culprit_faulty = scene.board.fact_of(*rise.culprit).has_shrunk};

@@ -29,6 +29,7 @@ class LinkTrial {
   // It has cause to try leaving, even if it has not shrunk.
   bool may_leave(Instant now) const { return kin_.has_bequest() || was_graded(now); }
   bool was_graded(Instant now) const;
+  bool was_harmful() const { return absence_.was_harmful; }  // In its present or last absence.
   bool may_get_bequest() const { return kin_.may_get_bequest(); }
 
  private:
@@ -72,6 +73,7 @@ class LinkTrial {
   };
 
   bool is_suspected(const LossGauge& gauge, const Carriage& loss, Instant now) const;
+  bool is_precaution(const LinkMeter& meter) const;
   void follow_baseline(const Scene& scene, Instant now);
   Rise rise_elsewhere(const Scene& scene, Instant now);
 
@@ -88,6 +90,7 @@ class LinkTrial {
   double risk_of_returning(const LossGauge& gauge, const Rise& rise, double spared, bool is_to_share,
                            Instant now) const;
   void consider_returning(const Scene& scene, const Rise& rise, Instant now);
+  void come_back(const Scene& scene, const Rise& rise, bool undoes, bool is_to_share, Instant now);
 
   LinkAdvice advice_;
   LinkKin kin_;
@@ -97,6 +100,7 @@ class LinkTrial {
   Losses baseline_;  // What other links lose that is none of its doing.
   Losses unspared_;  // What links in series lost while it was out.
   Instant last_graded_{-1h};
+  Instant last_avoided_{-1h};  // As failed, or as a last resort.
   Instant mended_{-1h};
   Duration proof_{};  // For so long it must have no grade, to count as mended.
   Instant next_sharing_{};

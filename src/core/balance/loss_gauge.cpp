@@ -11,8 +11,7 @@ constexpr std::size_t kSteadySpan = 12;
 // A glance that differs from the mean by this share is no chance.
 constexpr double kChange = 0.25;
 constexpr double kEasedShare = 0.8;
-// A tenth of what promise 3 allows.
-constexpr double kSlightHarm = 1e-4;
+constexpr double kSlightHarm = kAllowedLoss / 10;
 
 // What fails four times, or as often as a packet's life allows.
 double harm_of(unsigned loss_grade, Duration round_trip) {
@@ -42,6 +41,7 @@ void LossGauge::note(const DeliveryLog& log, unsigned loss_grade) {
                             (!reading.has_busy_host && log.has_repaired(kGlance));
   const bool piles_up = is_held_back && !glance.is_responsive() && glance.lost > kLeastTraffic / 2;
   const bool loses = glance.delivered > 0 && (piles_up || log.has_refused(2));
+  if (spell_ == 0) had_room_ = calm_ > kSteadySpan;
   calm_ = loses ? 0 : calm_ + 1;
   // A queue that drops its excess pauses now and then.
   const bool goes_on =

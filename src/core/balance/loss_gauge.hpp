@@ -7,6 +7,8 @@ namespace plantain {
 
 // The difference of two flooded losses may be off by this share of the traffic.
 inline constexpr double kLossCoarseness = 0.05;
+// What promise 3 allows.
+inline constexpr double kAllowedLoss = 1e-3;
 
 class LossGauge {
  public:
@@ -21,11 +23,15 @@ class LossGauge {
   bool has_eased() const { return has_eased_; }
   // It is offered no more than it delivers, and only its backlog is left.
   bool is_relieved() const { return is_relieved_; }
+  // It had room before, and its traffic heeds no loss. TCP that fills it loses as much only for moments.
+  bool is_flooded() const { return had_room_ && !has_eased_ && !present_.is_responsive(); }
   bool is_graded() const { return harm_ > 0; }
   // The share that repair would leave of any traffic, however little: at worst, and most likely.
   double harm() const { return harm_; }
   double likely_harm() const { return likely_harm_; }
   bool is_harmful() const;
+  // Most likely, though it may be harmful at worst.
+  bool does_repair_hide_loss() const { return is_graded() && likely_harm_ <= kAllowedLoss; }
   // What it is offered, even if it delivers none of it.
   double traffic() const { return traffic_; }
   // What it delivered before its present loss. TCP offers only what it gets.
@@ -36,6 +42,7 @@ class LossGauge {
   std::size_t spell_ = 0;
   std::size_t calm_ = 0;     // Readings since the last with loss.
   double most_offered_ = 0;  // In this spell.
+  bool had_room_ = false;    // Before it.
   bool has_eased_ = false;
   bool is_relieved_ = false;
   double traffic_ = 0;

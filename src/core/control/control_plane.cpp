@@ -67,6 +67,7 @@ struct ControlPlane::Parts {
   std::optional<LinkReading> reading_to_price(const PortSettings& port) {
     if (advisor.is_last_resort(port.number)) return std::nullopt;
     LinkReading reading = reading_of(shell.link_figures(port.number), port.capacity_mbps);
+    reading.is_lossy = advisor.is_out_for_loss(port.number);
     for (const GraphPtr& graph : {views.latest(), views.settled()}) {
       const EdgeIndex edge = graph->shape->edge_at({table->self, port.number});
       reading.is_lossy |=

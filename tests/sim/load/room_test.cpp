@@ -443,22 +443,96 @@ TEST(Room, AnOverloadOfOtherTrafficSendsNoSlightlyLossyLinksTrafficToAThinWay) {
   expect_no_loss(story, 0s);
 }
 
-double loss_after_dips_of_a_lossy_links_way_round(std::uint64_t seed, Duration span) {
+TEST(Room, ALossyLinkIsLeftInTimeAfterItsWayRoundHasDippedRepeatedly) {
   LoadStory story =
       triangle({kA, kB, 10, kStated, 10, 100ms}, 10, kStated, {{0s, Offer{0, 5}}, {5s, SetLoss{0, 0.5}}});
   for (int dip = 0; dip < 3; ++dip) {
     story.steps.push_back({8s + dip * 5s, SetRate{2, 1}});
     story.steps.push_back({10500ms + dip * 5s, SetRate{2, 10}});
   }
-  story.seed = seed;
-  return loss_after(story, 2s, span);
+  for (story.seed = 1; story.seed <= 40; ++story.seed)
+    EXPECT_LE(loss_after(story, 2s, 5s), kMostLoss) << story.seed;
 }
 
-TEST(Room, ALossyLinkIsMostlyLeftInTimeAfterItsWayRoundHasDippedRepeatedly) {
-  int late = 0;
-  for (std::uint64_t seed = 1; seed <= 10; ++seed)
-    late += loss_after_dips_of_a_lossy_links_way_round(seed, 3s) > kMostLoss ? 1 : 0;
-  EXPECT_LE(late, 3);
+// It is idle at first, or graded only once the traffic has come.
+TEST(Room, ALinkWhoseLossRepairHidesKeepsTheTrafficOfAShrunkenOne) {
+  for (const double loss : {0.1, 0.15, 0.2}) {
+    for (const auto& [spoils, shrinks] : {std::pair(2s, 3s), {1s, 8s}, {6s, 2s}}) {
+      LoadStory story = triangle({kA, kB, 10}, 100, kStated,
+                                 {{0s, Offer{0, 4}}, {spoils, SetLoss{2, loss}}, {shrinks, SetRate{0, 2.5}}});
+      std::ranges::stable_sort(story.steps, {}, &LoadStory::Step::at);
+      EXPECT_LE(loss_after(story, 3s, 65s), kMostLoss) << to_string(story);
+    }
+  }
+}
+
+TEST(Room, ALinkWhoseLossRepairHidesIsNotLeftInEachLullOfItsWayRound) {
+  for (const double loss : {0.12, 0.2}) {
+    LoadStory story = triangle({kA, kB, 10}, 6, kStated, {{0s, Offer{0, 3}}, {3s, SetLoss{0, loss}}});
+    for (int surge = 0; surge < 4; ++surge) {
+      story.steps.push_back({3s + surge * 6s, Offer{1, 4.5}});
+      story.steps.push_back({6s + surge * 6s, Offer{1, 0.1}});
+    }
+    for (story.seed = 1; story.seed <= 3; ++story.seed)
+      EXPECT_LE(loss_after(story, -19s, 20s), 3 * kMostLoss) << to_string(story);
+  }
+}
+
+// Its way round would lose 46%.
+TEST(Room, ALossyLinkThatWasLeftIdleReturnsForTrafficThatComesLater) {
+  expect_no_loss(triangle({kA, kB, 10}, 3, kStated, {{0s, SetLoss{0, 0.15}}, {8s, Offer{0, 5}}}));
+  const LoadStory story = triangle({kA, kB, 100}, 3, kStated, {{0s, SetLoss{0, 0.4}}, {8s, Offer{0, 5}}});
+  EXPECT_LT(loss_after(story, 2s, 15s), 0.1);
+}
+
+// What the thin way lost during the cut must not pass for other traffic's loss.
+TEST(Room, ALossyLinkThatIsLeftAgainAsItsCutEndsReturns) {
+  for (const double loss : {0.15, 0.4}) {
+    LoadStory story =
+        legacy(2, {{kA, kB, 100}, {kA, kB, 1, kStated, 11}}, {{0s, Offer{0, 8}}, {2s, SetLoss{0, loss}}});
+    for (const Duration cut : {6000ms, 8300ms, 9700ms}) {
+      story.steps.push_back({cut, LoadStory::SetCut{0}});
+      story.steps.push_back({cut + (cut < 9s ? 1200ms : 200ms), LoadStory::SetCut{0, false}});
+    }
+    for (story.seed = 1; story.seed <= 10; ++story.seed)
+      EXPECT_LT(loss_after(story, 4s, 3s), 0.4) << to_string(story);
+  }
+}
+
+// The way round by c overflows. The third way has room, but is so long that what takes it counts as lost.
+LoadStory beside_an_overflow(std::uint8_t dscp) {
+  LoadStory story = legacy(6, {{kA, kB, 10}, {kA, kC, 3}, {kC, kB}},
+                           {{0s, Offer{0, 0.16}}, {0s, Offer{1, 4}}, {3s, SetRate{0, 1.5}}});
+  for (const auto& [from, to] : {std::pair<RouterIndex, RouterIndex>(kA, 3), {3, 4}, {4, 5}, {5, kB}})
+    story.links.push_back({from, to, 20, kStated, 15, 290ms});
+  story.demands = {{kA, {kC}, dscp}, {kA, {kB}}};
+  return story;
+}
+
+TEST(Room, ASoundLinkThatOverflowsKeepsItsVoice) { expect_no_loss(beside_an_overflow(46), 0s); }
+
+TEST(Room, ASoundLinkThatWasLeftForAnOverflowReturnsWithTheMend) {
+  LoadStory story = beside_an_overflow(0);
+  EXPECT_GT(loss_after(story, 3s, 2s), 0.99);
+  story.steps.push_back({13s, SetRate{0, 10}});
+  expect_no_loss(story, 3s);
+}
+
+TEST(Room, AShrunkenLinkWithNoWayRoundChangesNoCost) {
+  const LoadStory story = legacy(2, {{kA, kB, 10}}, {{0s, Offer{0, 5}}, {2s, SetRate{0, 2}}});
+  EXPECT_EQ(record_of(story, 10s).cost_changes, 0);
+}
+
+TEST(Room, AStarvedRouterIsLeftUntilItKeepsUp) {
+  for (const Mode mode : {Mode::kLegacy, Mode::kMultipath}) {
+    LoadStory story = legacy(3, {{kA, kC}, {kC, kB}, {kA, kB, 12, kStated, 30}},
+                             {{0s, Offer{0, 8}}, {2s, LoadStory::Starve{kC, 3}}});
+    story.modes[kA] = mode;
+    expect_no_loss(story, 3s);
+    story.steps.push_back({10s, LoadStory::Starve{kC}});
+    story.steps.push_back({15s, LoadStory::SetRate{2, 1}});
+    expect_no_loss(story, 0s);
+  }
 }
 
 // For known issues. The bound keeps a worse fault from passing for the known one.
@@ -490,14 +564,6 @@ TEST(Room, StillForgetsAShrunkenLinkIfBothItsRoutersRestartAtOnce) {
                     3s, 3s, 0.4);
 }
 
-TEST(Room, StillLeavesALossyLinkLateAfterSomeDipsOfItsWayRound) {
-  double lost = 0;
-  for (std::uint64_t seed = 1; seed <= 400 && lost <= kMostLoss; ++seed)
-    lost = loss_after_dips_of_a_lossy_links_way_round(seed, 5s);
-  EXPECT_LT(lost, 0.3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
-}
-
 // A probe that made the link slow down once got it costed out, in one run of 70.
 TEST(Room, NeverCostsOutAShrunkenLinkThatAPairNeeds) {
   LoadStory story = pair_that_needs_its_shrunken_link();
@@ -519,16 +585,16 @@ TEST(Room, StillSpreadsLateOverSevenWaysOfUnknownRate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
 }
 
+// About one run in a hundred fails.
 TEST(Room, StillSettlesLateAmongSeveralShrunkenLinks) {
   LoadStory story = legacy(2, {{kA, kB, 12}, {kA, kB, 3, kStated, 11}, {kA, kB, 3, kStated, 12}},
                            {{0s, Offer{0, 5}}, {2s, SetRate{0, 2.8}}, {6s, SetRate{1, 1.3}}});
   story.modes[kA] = Mode::kMultipath;
-  double lost = 0;
-  for (story.seed = 1; story.seed <= 10; ++story.seed) lost += loss_after(story, 5s, 10s) / 10;
-  // Under one run in fifty fails.
-  for (; story.seed <= 1000 && lost <= kMostLoss; ++story.seed) lost = loss_after(story, 5s, 10s) / 10;
-  EXPECT_LT(lost, 0.02);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost, kMostLoss), "lost");
+  double worst = 0;
+  for (story.seed = 1; story.seed <= (worst > kMostLoss ? 10U : 1000U); ++story.seed)
+    worst = std::max(worst, loss_after(story, 5s, 10s));
+  EXPECT_LT(worst, 0.02);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, kMostLoss), "worst");
 }
 
 TEST(Room, ASlightLossSendsNoTrafficToAWayOfUnknownRate) {

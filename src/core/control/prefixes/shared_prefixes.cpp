@@ -11,6 +11,8 @@ constexpr Duration kRest = 1s;
 
 }  // namespace
 
+bool SharedPrefixes::is_current(Instant now) const { return now < next_sweep_ + kRest; }
+
 void SharedPrefixes::sweep_on(const Database& database, const PrefixTable& table, OwnerSets& sets,
                               Instant now) {
   if (now < next_sweep_) return;

@@ -13,6 +13,8 @@ class SharedPrefixes {
  public:
   // Adds to `sets` what it finds, and at the end of a sweep removes the rest.
   void sweep_on(const Database& database, const PrefixTable& table, OwnerSets& sets, Instant now);
+  // A sweep has just ended.
+  bool is_current(Instant now) const;
 
  private:
   AdvertKey next_{};

@@ -12,7 +12,9 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
   if (reads) next_reading_ = now + kShortestReadingInterval;
   absl::erase_if(ports_, [&](const auto& entry) { return !link_state.ports().contains(entry.first); });
   const auto is_troubled = [this](const auto& entry) {
-    return entry.second->status() == LinkStatus::kLossy || ports_[entry.first].trial.may_get_bequest();
+    const Port& port = ports_[entry.first];
+    return entry.second->status() == LinkStatus::kLossy || port.trial.may_get_bequest() ||
+           (port.meter.gauge.readings_with_loss() > 0 && port.meter.seems_shrunk());
   };
   if (std::ranges::any_of(link_state.ports(), is_troubled))
     shared_prefixes_.sweep_on(link_state.database(), prefixes, owner_sets_, now);
@@ -23,12 +25,13 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
     if (port.far_end != far_end) port = {far_end};
     const Address link{link_state.settings().id, number};
     if (reads) read(port, *adjacency, link, port.trial.advice().remedy == Remedy::kLastResort, shell, now);
-    port.trial.note({{link, far_end, adjacency->settings().cost, graph, owner_sets_},
-                     port.meter,
-                     board_,
-                     adjacency->is_held_down(now),
-                     adjacency->is_held_for_failure(now)},
-                    now);
+    port.trial.note(
+        {{link, far_end, adjacency->settings().cost, graph, owner_sets_, shared_prefixes_.is_current(now)},
+         port.meter,
+         board_,
+         adjacency->is_held_down(now),
+         adjacency->is_held_for_failure(now)},
+        now);
     LinkAdvice advice = port.trial.advice();
     const ShrinkWatch& shrink = port.meter.shrink;
     advice.probe = advice.remedy == Remedy::kNone ? port.teller.probe() : shrink.probe();
@@ -86,6 +89,12 @@ void LinkAdvisor::note_new_costs(const Graph& graph, std::span<const EdgeIndex> 
     };
     port.trial.note_new_costs(left, std::ranges::any_of(repriced, is_of_another), now);
   }
+}
+
+bool LinkAdvisor::is_out_for_loss(PortNumber port) const {
+  const auto found = ports_.find(port);
+  return found != ports_.end() && found->second.trial.advice().remedy != Remedy::kNone &&
+         found->second.trial.was_harmful() && !found->second.meter.shrink.is_left();
 }
 
 bool LinkAdvisor::is_last_resort(PortNumber port) const {

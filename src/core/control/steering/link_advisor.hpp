@@ -22,6 +22,8 @@ class LinkAdvisor {
   const OverrunReport& report() const { return report_; }
   // It has shrunk, and nothing is to use it.
   bool is_last_resort(PortNumber port) const;
+  // It is out for its loss, and will have its traffic back all at once.
+  bool is_out_for_loss(PortNumber port) const;
 
  private:
   struct Port {
