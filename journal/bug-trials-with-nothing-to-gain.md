@@ -52,4 +52,4 @@ Three more bundles of rules changed nothing, on those and 13 harsh stories: 41 r
 ## Rules that were deleted
 
 Of 170 hard runs 26 lasted. Without the wait for prices after a harmful link has left and the unaware other end, 27 did, and 5% fewer packets were lost. Without the stay of a link that prices fill and the mark of a slightly graded link as shrunk, 25 did.
-The first of each pair is gone. Without sharing one story lost 19% against 3%, and without three doubts of old figures 30 runs lasted, so those stay.
+The wait for prices is gone. Without the stay, `test_a_failed_trial_costs_nothing_after_a_second` failed. Without sharing one story lost 19% against 3%, and without three doubts of old figures 30 runs lasted, so those stay.

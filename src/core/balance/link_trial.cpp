@@ -337,6 +337,8 @@ void LinkTrial::consider_returning(const Scene& scene, const Rise& rise, Instant
   unspared_.clear();
   for (const auto& [link, lost] : absence_.lost_in_series)
     spared += lost - (unspared_[link] = scene.board.fact_of(link).lost);
+  // Prices fill it as it is, or its traffic has not left yet.
+  if (scene.meter.shrink.is_left() && own.delivered > kFallenShare * before.delivered) return;
   // The less worse it is, the longer others get to leave in their turn.
   const bool undoes = turns_.is_trial() && age < kTimeForPrices && rise.lost < 2 * before.offered() &&
                       rise.lost > (1 + kMargin) * std::max(spared, 0.0) &&
