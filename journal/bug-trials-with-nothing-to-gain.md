@@ -43,6 +43,16 @@ A link that is out was sought as a detour only once the others' prices reached 5
 | A link that returns for need takes its way round's price, up to 5 | 152 | 28 | 346 |
 | The same with no limit, and a deserted link keeps its way round's price | 152 | 27 | 343 |
 
+Leaving then costs a pair little, so waiting for prices buys less than it did. A wait of 2.4 s also broke recovery in the saved schedule 7000914.
+
+| The wait for prices, with the other changes here | Late | Lasting | Thousand packets lost |
+| --- | --- | --- | --- |
+| 2.4 s if traffic has begun to fall; none if two thirds are lost | 136 | 26 | 333 |
+| None if half is lost | 126 | 23 | 323 |
+| Always 1.2 s | 123 | 22 | 325 |
+| **Both** | 115 | 25 | 313 |
+| None if a third is lost; none for any shrunken link | 120; 118 | 27; 27 | 315; 319 |
+
 Three more bundles of rules changed nothing, on those and 13 harsh stories: 41 runs of 255 lasted without them, and 40, 41 and 41 with them. They are in `experiments/more-trial-rules`.
 
 - No leaving while a link of a steered way round loses too.

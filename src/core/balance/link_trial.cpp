@@ -129,14 +129,12 @@ bool LinkTrial::has_own_cause(const Scene& scene, Instant now) {
   const LossGauge& gauge = scene.meter.gauge;
   const Carriage& own = gauge.present();
   const std::size_t readings = gauge.readings_with_loss();
-  // The map may mislead, so they get half the time unless they have begun to help.
-  const bool has_fallen = own.offered() < (1 - kMargin) * gauge.former_traffic() || gauge.has_eased();
+  // The map may mislead, and promise 3 leaves them only half of their time.
   const auto awaits_prices = [&] {
-    return (readings < kReadingsToPrice / (has_fallen ? 1 : 2) || gauge.is_relieved()) &&
-           kin_.is_steered(scene.map);
+    return (readings < kReadingsToPrice / 2 || gauge.is_relieved()) && kin_.is_steered(scene.map);
   };
   if (gauge.is_harmful() || (is_other_end_unaware(scene, now) && may_be_last_resort(scene, now))) return true;
-  if (scene.meter.shrink.falls_short() && (own.lost > 2 * own.delivered || !awaits_prices())) return true;
+  if (scene.meter.shrink.falls_short() && (own.lost > own.delivered || !awaits_prices())) return true;
   if (!gauge.loses_now() || readings < kReadingsToLeave) return false;
   if (kin_.has_bequest() && gauge.is_flooded() && readings > kReadingsToLeave) return true;
   return is_suspected(gauge, own, now) && (need_ || turns_.endured() > kSlightSpell * own.offered()) &&

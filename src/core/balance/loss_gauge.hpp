@@ -19,8 +19,6 @@ class LossGauge {
   const Carriage& present() const { return present_; }
   std::size_t readings_with_loss() const { return spell_; }
   bool loses_now() const { return spell_ > 0 && calm_ == 0 && present_.lost > 0; }
-  // Its traffic has fallen by a fifth since the loss began.
-  bool has_eased() const { return has_eased_; }
   // It is offered no more than it delivers, and only its backlog is left.
   bool is_relieved() const { return is_relieved_; }
   // It had room before, and its traffic heeds no loss. TCP that fills it loses as much only for moments.
@@ -43,7 +41,7 @@ class LossGauge {
   std::size_t calm_ = 0;     // Readings since the last with loss.
   double most_offered_ = 0;  // In this spell.
   bool had_room_ = false;    // Before it.
-  bool has_eased_ = false;
+  bool has_eased_ = false;   // Its traffic has fallen by a fifth since.
   bool is_relieved_ = false;
   double traffic_ = 0;
   double harm_ = 0;
