@@ -1,5 +1,7 @@
 #include "core/forward/next_hop.hpp"
 
+#include "core/forward/stamping.hpp"
+
 namespace plantain {
 
 bool NextHop::meets_doubt(Record record) {
@@ -39,11 +41,36 @@ bool NextHop::has_way_round(RouterId egress, TrailView visited) {
          young_search_.cheapest_clear(egress, visited, WaySearch::Links::kWorking) != PortNumber::kNone;
 }
 
-Decision NextHop::fall_back(RouterId router, RecordHeader& header, TrailView visited, Decision present) {
+bool NextHop::has_just_lost_route(RouterId egress) const {
+  if (!table_.steady_routes || !reaches(*table_.steady_routes, egress)) return false;
+  const DefaultRoute& route = (*table_.steady_routes)[raw(egress)];
+  return meets_failure({route.via != RouterId::kNone ? route.via : table_.self, route.via_port},
+                       *table_.failed_links, table_);
+}
+
+PortNumber NextHop::stamp_repair(Record& record) {
+  if (table_.mode == Mode::kLegacy || table_.fast_reroute || !may_be_stamped(record, table_.self))
+    return PortNumber::kNone;
+  const ByteView path_id = repairs_.find(record.header.egress, record.trail);
+  if (path_id.empty()) return PortNumber::kNone;
+  set_stamp(record, {path_id});
+  counters_.packets[PacketTotal::kStampedInTransit].add();
+  return follow_stamp(record);
+}
+
+Decision NextHop::fall_back(RouterId router, Record& record, Decision present) {
   if (present.drop == PacketDrop::kNoRoute) return present;
+  RecordHeader& header = record.header;
+  const TrailView visited = record.trail;
   for (WaySearch* search : {&young_search_, &full_search_}) {
     for (const WaySearch::Links links : {WaySearch::Links::kWorking, WaySearch::Links::kAny}) {
       PortNumber port = search->recent_default(router, visited, links);
+      // A router that knows of no failure in the way may be the one that has not heard, and so chooses no path.
+      const bool is_trapped = search == &young_search_ && links == WaySearch::Links::kAny &&
+                              (port != PortNumber::kNone || has_just_lost_route(router));
+      if (const PortNumber repair = is_trapped ? stamp_repair(record) : PortNumber::kNone;
+          repair != PortNumber::kNone)
+        return {repair};
       if (port != PortNumber::kNone) return {port};
       if (table_.fast_reroute) port = young_search_.cheapest_clear(router, visited, links);
       if (port == PortNumber::kNone) continue;

@@ -4,6 +4,7 @@
 
 #include "core/forward/default_routing.hpp"
 #include "core/forward/path_following.hpp"
+#include "core/forward/repair_paths.hpp"
 #include "core/forward/way_search.hpp"
 
 namespace plantain {
@@ -21,9 +22,10 @@ class NextHop {
   void note_new_table() {
     young_search_.forget_if_outdated();
     full_search_.forget_if_outdated();
+    repairs_.forget_if_outdated();
   }
 
-  // May mark the record and address it anew.
+  // May stamp or mark the record, and address it anew.
   Decision decide(Record& record) {
     const Decision decision = choose(record);
     const bool is_spent =
@@ -57,8 +59,7 @@ class NextHop {
   Decision route_by_default(RouterId router, Record& record) {
     if (router == table_.self) return {};
     const Decision present = route_to(router, record.trail, *table_.routes, next_routers_);
-    return present.drop == PacketDrop::kNone ? present
-                                             : fall_back(router, record.header, record.trail, present);
+    return present.drop == PacketDrop::kNone ? present : fall_back(router, record, present);
   }
 
   // kNone if the path ends here, or is given up: the record is then addressed to its egress.
@@ -102,7 +103,9 @@ class NextHop {
 
   bool path_meets_failure(ByteView path_id, std::size_t hop, const FailedLinks& failed);
   bool has_way_round(RouterId egress, TrailView visited);
-  Decision fall_back(RouterId router, RecordHeader& header, TrailView visited, Decision present);
+  Decision fall_back(RouterId router, Record& record, Decision present);
+  bool has_just_lost_route(RouterId egress) const;
+  PortNumber stamp_repair(Record& record);
 
   const ForwardingTable& table_;
   const NextRouters& next_routers_;
@@ -112,6 +115,7 @@ class NextHop {
   // Young costs first, because the next router may forget an old one before the packet gets there.
   WaySearch young_search_{table_, next_routers_, 600ms};
   WaySearch full_search_{table_, next_routers_, Duration::max()};
+  RepairPaths repairs_{table_, next_routers_};
 };
 
 }  // namespace plantain
