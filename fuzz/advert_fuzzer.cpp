@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "core/wire/accusations.hpp"
 #include "core/wire/aggregates.hpp"
 #include "core/wire/delay_report.hpp"
 #include "core/wire/load_report.hpp"
@@ -34,6 +35,9 @@ std::vector<Bytes> seeds() {
       .items = {encode_label(AdvertItem::kRiskGroup, "trench", std::array{PortNumber{1}}),
                 encode_description(PortNumber{1}, "Fibre")}};
   append_bytes(all.emplace_back(), Advert({RouterId{2}, kLinkParts}, Sequence{1}, notes).bytes());
+  AdvertContent accusing;
+  set_accusations(accusing, std::array{Accusation{RouterId{1}, Sequence{7}}});
+  append_bytes(all.emplace_back(), Advert({RouterId{2}, 0}, Sequence{1}, accusing).bytes());
   return all;
 }
 
@@ -62,6 +66,10 @@ bool decode(ByteView input) {
   for (const auto& [link, text] : descriptions)
     require(text.starts_with(to_text(encode_description(link.port, text).value)),
             "a description is only cut");
+  AdvertContent accusing;
+  set_accusations(accusing, accusations_in(*advert));
+  require(accusations_in(Advert({RouterId{1}, 0}, {}, accusing)) == accusations_in(*advert),
+          "accusations survive encoding");
   AdvertContent states;
   GroupStates::of(*advert).put_in(states);
   require(GroupStates::of(Advert({RouterId{1}, 0}, {}, states)) == GroupStates::of(*advert),

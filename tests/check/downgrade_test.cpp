@@ -162,6 +162,49 @@ TEST_F(HeardRoute, MayGoRoundAnAlarmThatItSkipped) {
   EXPECT_EQ(violations(), 0);
 }
 
+// Rule L15. c's own link to d is dear, so it is a default route only while b is lost.
+class AccusedRoute : public HeardRoute {
+ protected:
+  AccusedRoute() {
+    take_turns(-9s, 8s);
+    odd = {.route = "acd", .stamped = "acbd", .marked_by = 'c'};
+    hear(advertise_links(*logs['c'], 'c', -8s, "d9"), -8s);
+    const AdvertStored accused = advertise_links(*logs['b'], 'b', -8s);
+    hear(accused, -8s);
+    accusation = {{accused.key.origin, accused.version.sequence}};
+  }
+
+  void accuse(Duration at) { hear(advertise_links(*logs['a'], 'a', at, {}, accusation), at); }
+  void answer(Duration at) { hear(advertise_links(*logs['b'], 'b', at), at); }
+
+  std::vector<Accusation> accusation;
+};
+
+TEST_F(AccusedRoute, MayAvoidARouterThatIsLost) {
+  ASSERT_EQ(violations(), 1);
+  accuse(0s);
+  EXPECT_EQ(violations(), 0);
+}
+
+TEST_F(AccusedRoute, MayNotAvoidOneThatAnsweredLongAgo) {
+  accuse(0s);
+  answer(100ms);
+  accuse(5s);
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(AccusedRoute, MayAvoidOneWhoseAccusationCameAfterTheAnswer) {
+  answer(0s);
+  accuse(5s);
+  EXPECT_EQ(violations(), 0);
+}
+
+TEST_F(AccusedRoute, EachLinkOfAHealthyRouterThatIsAccusedIsAFalseAlarm) {
+  const std::uint64_t before = check().false_cost_outs;
+  accuse(1s);
+  EXPECT_EQ(check().false_cost_outs - before, 3);
+}
+
 TEST_F(HeardRoute, IsJudgedAtARouterThatWasCutOffFromTheEgress) {
   take_turns(-9s, 8s);
   for (const char* link : {"bd", "cd"}) {

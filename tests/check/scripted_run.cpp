@@ -73,8 +73,9 @@ ControlWriter& ScriptedRun::start_router(char router, Duration at, AdvertTracing
 }
 
 AdvertStored ScriptedRun::advertise_links(ControlWriter& log, char router, Duration at,
-                                          std::string_view change) {
+                                          std::string_view change, std::span<const Accusation> accusations) {
   AdvertContent content;
+  set_accusations(content, accusations);
   content.drained = change.ends_with('*');
   for (const LinkIndex index : scenario.topology.links_of(index_of(router))) {
     const TopologyLink& link = scenario.topology.links()[index];

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "core/forward/counters.hpp"
+#include "core/wire/accusations.hpp"
 #include "lab/check/checker.hpp"
 #include "lab/trace/router_trace.hpp"
 #include "lab/traffic/traffic_model.hpp"
@@ -61,7 +62,8 @@ class ScriptedRun {
   // The router advertises all its links. In `change`, "d9" gives the one to d that cost, "d!" makes it
   // suspect, and "d-" drains it. A "*" after that drains the router. Returns what another router notes when
   // it stores that.
-  AdvertStored advertise_links(ControlWriter& log, char router, Duration at, std::string_view change = {});
+  AdvertStored advertise_links(ControlWriter& log, char router, Duration at, std::string_view change = {},
+                               std::span<const Accusation> accusations = {});
 
   // It points into this object.
   Run record();

@@ -222,6 +222,42 @@ TEST_F(Stretch, MovesOnlyOnceAFailureHasLastedAndBeforeSourcesCountOnIt) {
 }
 
 // The default route from 3 round its link to 4 is back by 2, and there is a dearer one by 7.
+// 1 and 2 are a site's cores. 1 reaches 6 by way of 2 until that link fails, and then by its own. 3 and 4
+// reach 6 by way of 1 as well, so only a path that names the link from 4 to 5 keeps clear of it.
+struct Trapped : ::testing::Test {
+  Listeners after_failure(std::initializer_list<int> upgraded, Cost failure = kUnusable) {
+    Graph graph =
+        graph_of(6, {{1, 2, 1}, {2, 6, 5}, {1, 6, 7}, {2, 3, 3}, {3, 4, 1}, {4, 1, 4}, {4, 5, 9}, {5, 6, 9}});
+    for (const int id : upgraded) graph.modes[id - 1] = Mode::kMultipath;
+    Listeners net(graph);
+    for (const int id : upgraded) net.at(id).table.mode = Mode::kMultipath;
+    for (const int id : {2, 3, 4, 5})
+      net.at(id).hear(graph.shape->edge_at({RouterId{2}, PortNumber{6}}), failure, kStart);
+    return net;
+  }
+};
+
+TEST_F(Trapped, APacketWithNoIdGetsAPathClearOfItsTrail) {
+  for (const Cost failure : {kUnusable, kSuspectPenalty + 5}) {
+    for (const int second : {4, 5}) {
+      Listeners net = after_failure({2, second}, failure);
+      EXPECT_THAT(net.carry(1, 6), ElementsAre(1, 2, 3, 4, 5, 6));
+      EXPECT_EQ(net.mark, Downgrade::kNone);
+    }
+  }
+}
+
+TEST_F(Trapped, ALegacyRouterGivesNoPathAndNoneIsGivenThatLegacyRoutersWouldNotCarry) {
+  EXPECT_THAT(after_failure({3, 4, 5}).carry(1, 6), ElementsAre(1, 2, 6));
+  EXPECT_THAT(after_failure({2}).carry(1, 6), ElementsAre(1, 2, 6));
+}
+
+TEST_F(Trapped, APacketThatHasAnIdGetsNoOther) {
+  const Bytes id = encode_path_id(
+      std::array<PathHop, 2>{{{RouterId{1}, PortNumber{2}}, {RouterId{2}, PortNumber{6}}}}, RouterId{6});
+  EXPECT_THAT(after_failure({1, 2, 3, 4, 5, 6}).carry(1, 6, {}, id), ElementsAre(1, 2, 6));
+}
+
 TEST(FastReroute, TakesTheCheapestWayThatMissesTheTrailAndSaysSo) {
   for (const Address link : {Address{}, Address{RouterId{3}, PortNumber{4}}}) {
     Listeners net(graph_of(

@@ -18,6 +18,7 @@
 #include "core/control/topology/route_keeper.hpp"
 #include "core/linkstate/link_state.hpp"
 #include "core/policy/delay_reporter.hpp"
+#include "core/wire/features.hpp"
 
 namespace plantain {
 namespace {
@@ -246,6 +247,7 @@ void ControlPlane::leave(Instant now) { parts_->link_state.leave(now); }
 void ControlPlane::advance(Instant now) {
   Parts& parts = *parts_;
   parts.link_state.hesitate(parts.builder.alarms().hesitation(installed_graph().modes.size(), now));
+  parts.link_state.allow_accusations((parts.views.latest()->features & kHeedsAccusations) != 0);
   parts.price_links(now);
   const LinkState::News news = parts.link_state.advance(now);
   parts.shell.flush_sends();
@@ -263,10 +265,11 @@ void ControlPlane::advance(Instant now) {
   parts.doubts.advance(now);
   const OrderedViews::Moves moves = parts.views.advance(settings().timers, parts.link_state.is_stub(), now);
   const bool has_changed_reach = parts.routes.follow(parts.views, moves, now);
-  const auto is_nearly_cut_off = [&routes = *parts.routes.table()](RouterId router) {
-    return reaches(routes, router) && routes[raw(router)].distance >= kSuspectPenalty;
+  const auto last_resort_to = [&routes = *parts.routes.table()](RouterId router) {
+    const bool is_nearly_cut_off = reaches(routes, router) && routes[raw(router)].distance >= kSuspectPenalty;
+    return is_nearly_cut_off ? routes[raw(router)].port : PortNumber::kNone;
   };
-  parts.link_state.review_spared(has_changed_reach, is_nearly_cut_off, now);
+  parts.link_state.review_spared(has_changed_reach, last_resort_to, now);
   parts.doubts_cut_off = parts.doubts.table() && (parts.doubts_cut_off || has_changed_reach);
   parts.routes.hope(parts.doubts.table() != nullptr);
   parts.prefixes.note_lacked(parts.link_state.overflow().lacked());

@@ -65,7 +65,8 @@ Decision NextHop::fall_back(RouterId router, Record& record, Decision present) {
   for (WaySearch* search : {&young_search_, &full_search_}) {
     for (const WaySearch::Links links : {WaySearch::Links::kWorking, WaySearch::Links::kAny}) {
       PortNumber port = search->recent_default(router, visited, links);
-      // A router that knows of no failure in the way may be the one that has not heard, and so chooses no path.
+      // A router that knows of no failure in the way may be the one that has not heard, and so chooses no
+      // path.
       const bool is_trapped = search == &young_search_ && links == WaySearch::Links::kAny &&
                               (port != PortNumber::kNone || has_just_lost_route(router));
       if (const PortNumber repair = is_trapped ? stamp_repair(record) : PortNumber::kNone;

@@ -1,5 +1,5 @@
-// Finds a path for a packet that a failure has left with no default route clear of its trail (rule P2). It has
-// no ID yet, so an upgraded router may still give it one.
+// Finds a path for a packet that a failure has left with no default route clear of its trail (rule P2). It
+// has no ID yet, so an upgraded router may still give it one.
 //
 // A path is a few chosen links, and then the default route of the router that they lead to. Paths are kept
 // until the next news, for the packets that follow.

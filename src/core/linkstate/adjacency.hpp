@@ -61,6 +61,10 @@ class Adjacency {
 
   void hear_verdict(const LinkVerdict& verdict, Instant now);
   void note_accusation(Instant now);
+  // Null unless the link is suspect.
+  const LinkFindings* findings() const {
+    return status() == LinkStatus::kSuspect ? &session_->findings : nullptr;
+  }
   unsigned loss_grade() const { return standing_.loss_grade(); }
   void advise(LinkAdvice advice) { context_.ports_changed |= standing_.advise(advice); }
   bool is_held_down(Instant now) const { return standing_.is_held_down(now); }

@@ -3,6 +3,9 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <utility>
+
+#include "core/wire/accusations.hpp"
 
 namespace plantain {
 namespace {
@@ -47,7 +50,7 @@ std::optional<std::vector<AdvertKey>> Database::stored_since(std::uint64_t diges
   return keys;
 }
 
-void Database::store(const Advert& advert) {
+bool Database::store(const Advert& advert) {
   const AdvertKey key = advert.key();
   stored_keys_[stores_ % kRemembered] = key;
   digests_before_[stores_++ % kRemembered] = digest_;
@@ -58,9 +61,39 @@ void Database::store(const Advert& advert) {
   }
   digest_ ^= fingerprint(advert);
   adverts_.insert_or_assign(key, advert);
-  if (key.part != 0) return;
+  if (key.part != 0) return false;
   first_parts_.resize(std::max<std::size_t>(first_parts_.size(), raw(key.origin) + 1));
-  first_parts_[raw(key.origin)] = advert;
+  const std::optional<Advert> old = std::exchange(first_parts_[raw(key.origin)], advert);
+  return follow_accusations(old ? &*old : nullptr, advert);
+}
+
+bool Database::is_accused(RouterId router) const {
+  const auto first = accusations_.lower_bound({router, {}, {}});
+  return first != accusations_.end() && std::get<0>(*first) == router;
+}
+
+bool Database::follow_accusations(const Advert* old, const Advert& first_part) {
+  const RouterId origin = first_part.key().origin;
+  const auto present = accusations_in(first_part);
+  if (present.empty() && accusations_.empty()) return false;
+  const auto former = old != nullptr ? accusations_in(*old) : decltype(present){};
+  for (const Accusation& each : former) accusations_.erase({each.router, each.sequence, origin});
+  for (const Accusation& each : present) accusations_.emplace(each.router, each.sequence, origin);
+  bool has_changed = judge(origin);
+  for (const auto* list : {&former, &present}) {
+    for (const Accusation& each : *list) has_changed |= judge(each.router);
+  }
+  return has_changed;
+}
+
+bool Database::judge(RouterId router) {
+  const Advert* const held = find({router, 0});
+  if (held == nullptr) return false;
+  const Sequence sequence = held->version().sequence;
+  const auto first = accusations_.lower_bound({router, sequence, {}});
+  const bool is_lost =
+      first != accusations_.end() && std::get<0>(*first) == router && std::get<1>(*first) == sequence;
+  return is_lost ? lost_.insert(router).second : lost_.erase(router) != 0;
 }
 
 void Database::advance(Instant now) {

@@ -16,6 +16,8 @@ class LinkFindings {
   void hear(const LinkVerdict& verdict, Instant now) {
     findings_.resize(verdict.workers);
     findings_.at(verdict.worker) = verdict.finding;
+    if (verdict.is_turned_back || verdict.liveness == Liveness::kAlive)
+      is_turned_back_ = verdict.is_turned_back;
     strongest_ = std::ranges::max(findings_);
     found_ = strongest_ == Finding::kNone ? kNever : std::min(found_, now);
   }
@@ -27,6 +29,10 @@ class LinkFindings {
   }
   Instant far_alarm_until() const { return far_alarm_until_; }
 
+  bool is_cut() const { return strongest_ == Finding::kCut; }
+  // However soon that was, unlike the proof.
+  bool was_turned_back() const { return is_turned_back_ || strongest_ == Finding::kLostByOthers; }
+
   FailureProof proof(Liveness liveness) const {
     if (strongest_ == Finding::kCut) return FailureProof::kCut;
     // A host is often late to all its neighbours at once, so the first to speak waits for its own timer.
@@ -37,6 +43,7 @@ class LinkFindings {
  private:
   std::vector<Finding> findings_;  // By worker.
   Finding strongest_{};
+  bool is_turned_back_ = false;
   Instant found_ = kNever;
   Instant accused_ = Instant::min();
   Instant far_alarm_until_{};

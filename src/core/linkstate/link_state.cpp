@@ -156,16 +156,24 @@ void LinkState::store(const Advert& advert, const Adjacency* from) {
   if (effect.kind == Effect::Kind::kBurial) std::ranges::copy(effect.ends, std::back_inserter(buried_ends_));
   context_.shell.will_store(advert);
   context_.overflow.will_store(advert);
-  context_.database.store(context_.shell.copy_to_keep(advert));
-  context_.neighborhood.forget(key);
+  const bool changes_lost = context_.database.store(context_.shell.copy_to_keep(advert));
+  changes_lost ? context_.neighborhood.forget_all() : context_.neighborhood.forget(key);
+  if (changes_lost) {
+    effect.kind = Effect::Kind::kOther;
+    effect.ends.clear();
+  }
   tombstones_.note_stored(key);
   if (key.part == 0) note_table_size(advert);
   effect.keeps_all_paths = effect.kind == Effect::Kind::kPlanned && has_upgraded_stub() &&
                            context_.neighborhood.keeps_all_paths(effect);
+  const bool is_answer =
+      changes_lost && database().is_accused(key.origin) && !database().lost().contains(key.origin);
   for (const auto& [number, port] : ports_) {
     // Half a link becomes news only where it meets the other half, so its own go to every neighbour at once.
-    from != nullptr ? pass_on(advert, effect, *from, *port)
-                    : port->on_stored(key, version, nullptr, std::min(effect.urgency(), Urgency::kAtOnce));
+    // So does an accusation's answer, which makes news of the alarms that have been left to wait.
+    from != nullptr && !is_answer
+        ? pass_on(advert, effect, *from, *port)
+        : port->on_stored(key, version, nullptr, std::min(effect.urgency(), Urgency::kAtOnce));
   }
   stored_.push_back(key);
   context_.shell.report(from != nullptr ? AdvertStored{key, version, from->settings().number}
@@ -190,7 +198,10 @@ void LinkState::pass_on(const Advert& advert, const Effect& effect, const Adjace
     if (port.is_trusted(next_beat_) && around.is_doubled(settings().id, port.neighbor()))
       urgency = Urgency::kAsBackup;
   }
-  if (urgency != effect.urgency()) spared_.emplace_back(port.settings().number, advert.key());
+  if (urgency != effect.urgency()) {
+    spared_.push_back({port.settings().number, advert.key(),
+                       effect.kind == Effect::Kind::kBurial ? from.settings().number : PortNumber::kNone});
+  }
   port.on_stored(advert.key(), advert.version(), source, urgency, effect.kind == Effect::Kind::kNone);
 }
 
@@ -216,12 +227,19 @@ void LinkState::measure_links(Instant now) {
   }
 }
 
-void LinkState::review_spared(bool has_changed_reach, absl::FunctionRef<bool(RouterId)> is_nearly_cut_off,
+void LinkState::review_spared(bool has_changed_reach, absl::FunctionRef<PortNumber(RouterId)> last_resort_to,
                               Instant now) {
-  if (!spared_.empty() && (has_changed_reach || std::ranges::any_of(buried_ends_, is_nearly_cut_off))) {
-    for (const auto& [number, key] : spared_) {
+  if (!has_changed_reach) {
+    std::erase_if(spared_, [&](const auto& copy) {
+      return std::ranges::none_of(buried_ends_,
+                                  [&](RouterId end) { return last_resort_to(end) == copy.port; });
+    });
+  }
+  if (!spared_.empty()) {
+    for (const auto& [number, key, source] : spared_) {
       if (Adjacency* port = find_port(number))
-        port->on_stored(key, database().find(key)->version(), nullptr, Urgency::kPressing);
+        port->on_stored(key, database().find(key)->version(), has_changed_reach ? find_port(source) : nullptr,
+                        Urgency::kPressing);
     }
     for (const auto& [number, port] : ports_) port->send_control(now);
     schedule_beat(false, now);
@@ -240,6 +258,23 @@ void LinkState::check_on_accused(const Advert& advert, const Adjacency& from) {
         context_.shell.check_link(number);
     }
   }
+}
+
+// Rule L15. With two links or fewer, a router's neighbours say as much by themselves.
+void LinkState::review_accusations(Instant now) {
+  if (database().lost().contains(settings().id))
+    originator_.challenge({settings().id, 0}, database().find({settings().id, 0})->version().sequence);
+  bool has_changed = accuser_.drop_answered(now);
+  for (const auto& [number, port] : ports_) {
+    const LinkFindings* findings = may_accuse_ ? port->findings() : nullptr;
+    if (findings == nullptr || findings->is_cut() || context_.neighborhood.link_count(port->neighbor()) <= 2)
+      continue;
+    if (const std::optional<AdvertLink> link = port->advertised())
+      has_changed |= accuser_.accuse(*link, findings->was_turned_back());
+  }
+  if (!has_changed) return;
+  originator_.set_accusations(accuser_.accusations());
+  context_.ports_changed = true;
 }
 
 // Rules L12 and L13.
@@ -333,6 +368,7 @@ LinkState::News LinkState::advance(Instant now) {
     port->update_status(now);
     context_.has_joined |= port->status() >= LinkStatus::kUp && !port->is_up_ahead_of_prefixes();
   }
+  review_accusations(now);
   context_.database.advance(now);
   if (on_beat && context_.overflow.is_on()) review_overflow(now);
   std::size_t unsettled = 0;

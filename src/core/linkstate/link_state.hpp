@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/linkstate/accuser.hpp"
 #include "core/linkstate/adjacency.hpp"
 #include "core/linkstate/lateness.hpp"
 #include "core/linkstate/originator.hpp"
@@ -47,6 +48,8 @@ class LinkState {
   void leave(Instant now);
   // False alarms are common, so a silence must last this much longer before it is flooded.
   void hesitate(Duration wait) { context_.hesitation = wait; }
+  // Only while every router heeds them (rule L15).
+  void allow_accusations(bool allowed) { may_accuse_ = allowed; }
   // While delays are measured, no link rests.
   void measure_delays(bool measures) { context_.measures_delays = measures; }
   // Hurries the advertisement of a link that has come back, if no other reaches that neighbour (rule R6).
@@ -56,8 +59,9 @@ class LinkState {
   News advance(Instant now);
   // Call it after each advance(). The stubs that were left to read its news at their next beat are woken
   // after all if that has cut a router off or brought one back, since they choose their packets' egress (rule
-  // F6). So are they if an end of a withdrawn link `is_nearly_cut_off`: another withdrawal may do the rest.
-  void review_spared(bool has_changed_reach, absl::FunctionRef<bool(RouterId)> is_nearly_cut_off,
+  // F6). `last_resort_to` names the port of a route that needs a suspect link. Withdrawals hurry that way, to
+  // gather where the last such link is.
+  void review_spared(bool has_changed_reach, absl::FunctionRef<PortNumber(RouterId)> last_resort_to,
                      Instant now);
   Instant next_beat() const { return next_beat_; }
   Instant next_look() const { return std::min(next_beat_, pulse_missing_at_); }
@@ -78,6 +82,12 @@ class LinkState {
   bool has_duplicate_id(Instant now) const;
 
  private:
+  struct Spared {
+    PortNumber port;
+    AdvertKey key;
+    PortNumber source;  // Of a withdrawal. That neighbour's own neighbours have it already.
+  };
+
   std::optional<Rejection> dispatch(ByteView datagram, const Endpoint& sender, Instant now,
                                     const std::optional<IpAddress>& reached);
   std::optional<Rejection> dispatch_hello(const DatagramHeader& header, ByteView datagram,
@@ -94,6 +104,7 @@ class LinkState {
   bool can_spare(const Adjacency& port, const Adjacency& from, const Effect& effect);
   void measure_links(Instant now);
   void read_proofs(const Advert& part, Instant now);
+  void review_accusations(Instant now);
   void check_on_accused(const Advert& advert, const Adjacency& from);
   Instant quiet_beat_after(Instant now) const;
   void review_overflow(Instant now);
@@ -108,6 +119,8 @@ class LinkState {
 
   PortContext context_;
   Originator originator_;
+  Accuser accuser_{context_.settings.id, context_.database};
+  bool may_accuse_ = false;
   Tombstones tombstones_{context_.database};
   Ports ports_;
   absl::btree_set<PortNumber> in_service_;  // Advertised, or restarting since they were.
@@ -120,7 +133,7 @@ class LinkState {
   absl::btree_map<RouterId, Instant> restarted_;
   absl::btree_set<RouterId> with_several_parts_;
   std::vector<AdvertKey> stored_;
-  std::vector<std::pair<PortNumber, AdvertKey>> spared_;
+  std::vector<Spared> spared_;
   std::vector<RouterId> buried_ends_;  // Of the suspect links that those withdraw.
   Instant next_beat_;
   Instant next_quiet_beat_{};

@@ -138,9 +138,15 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
     }
     content.set_item(AdvertItem::kStandby, std::move(standby));
     if (part == 0) set_features(content, kFeatures);
+    if (part == 0) plantain::set_accusations(content, accusations_);
     announce_prefixes(part, content);
     describe(part, std::move(content));
   }
+}
+
+void Originator::set_accusations(std::vector<Accusation> accusations) {
+  urgent_ = urgent_ || (!accusations.empty() && std::ranges::count(accusations_, accusations.back()) == 0);
+  accusations_ = std::move(accusations);
 }
 
 void Originator::describe_labels(std::span<const PortSettings> ports) {

@@ -12,6 +12,7 @@
 #include "core/linkstate/prefix_layout.hpp"
 #include "core/linkstate/settings.hpp"
 #include "core/linkstate/shell.hpp"
+#include "core/wire/accusations.hpp"
 #include "core/wire/down_links.hpp"
 #include "core/wire/load_report.hpp"
 
@@ -27,6 +28,7 @@ class Originator {
                       std::span<const AdvertLink> restarting = {}, std::span<const DownLink> down = {});
   // For the next description of the links.
   void set_returning(bool is_returning) { is_returning_ = is_returning; }
+  void set_accusations(std::vector<Accusation> accusations);
   void describe_labels(std::span<const PortSettings> ports);
   // Replaces the notes of one type: items for which the links' parts have no room. Each must fit a part.
   void describe_notes(std::uint8_t type, std::vector<AdvertItem> notes);
@@ -87,6 +89,7 @@ class Originator {
   absl::btree_set<IpFamily> open_;
   absl::btree_set<IpFamily> closing_;
   bool is_returning_ = false;
+  std::vector<Accusation> accusations_;
   bool urgent_ = false;
   bool hurried_ = false;
   Instant last_good_news_ = Instant::min();

@@ -17,6 +17,8 @@ std::optional<AdvertLink> as_it_counts(RouterId router, std::optional<AdvertLink
   const std::optional<AdvertLink> back = link ? database.listed_back(router, *link) : std::nullopt;
   if (!back) return std::nullopt;
   link->condition = std::max(link->condition, back->condition);
+  if (database.lost().contains(router) || database.lost().contains(link->far_end.router))
+    link->condition = LinkCondition::kSuspect;
   link->proof = {};
   return link;
 }
@@ -92,6 +94,12 @@ void Neighborhood::forget(AdvertKey key) {
   doubled_.clear();
 }
 
+void Neighborhood::forget_all() {
+  links_.clear();
+  bypassed_.clear();
+  doubled_.clear();
+}
+
 const Neighborhood::Links& Neighborhood::links_of(RouterId router) {
   const auto [entry, is_new] = links_.try_emplace(router);
   for (std::uint16_t part = 0; is_new && part < kLinkParts; ++part) {
@@ -103,7 +111,8 @@ const Neighborhood::Links& Neighborhood::links_of(RouterId router) {
     for (const AdvertLink link : advert->links()) {
       ++links.count;
       links.has_last_resorts |= link.condition == LinkCondition::kDrained;
-      if (link.condition <= LinkCondition::kDrained) links.clean.push_back(link);
+      if (link.condition <= LinkCondition::kDrained && !database_.lost().contains(link.far_end.router))
+        links.clean.push_back(link);
     }
   }
   return entry->second;

@@ -48,6 +48,7 @@ class Neighborhood {
 
   // The database stored this part.
   void forget(AdvertKey key);
+  void forget_all();
   bool are_linked(RouterId a, RouterId b);
   // Whether `stub` forwards as well without knowing of this: none of its paths breaks, no
   // default route crosses it, and its two ways out are linked.

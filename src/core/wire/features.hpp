@@ -19,8 +19,11 @@ inline constexpr std::uint32_t kBaseFeatures = 0x1f;
 // Its bundles share flows (rule T13). It needs no other router, and only tells `show flow`.
 inline constexpr std::uint32_t kSharesBundles = 1 << 9;
 
+// It takes all links of a router that is accused for suspect (rule L15).
+inline constexpr std::uint32_t kHeedsAccusations = 1 << 10;
+
 // Of this release.
-inline constexpr std::uint32_t kFeatures = kBaseFeatures | kSharesBundles;
+inline constexpr std::uint32_t kFeatures = kBaseFeatures | kSharesBundles | kHeedsAccusations;
 
 inline std::uint32_t features_of(const Advert& first_part) {
   return ByteReader(first_part.item(AdvertItem::kFeatures)).read<std::uint32_t>();

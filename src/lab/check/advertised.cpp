@@ -41,11 +41,38 @@ Advertised::Advertised(const Evidence& evidence)
   for (auto& ends : is_up_) {
     for (Statuses& statuses : ends) std::ranges::stable_sort(statuses, {}, &Statuses::value_type::first);
   }
+  for (const auto& parts : versions_) {
+    for (std::size_t next = 1; next < parts[0].size(); ++next)
+      note_times_lost(parts[0][next - 1], parts[0][next]);
+  }
+}
+
+// From the accusation until the router's next advertisement, if that is later.
+void Advertised::note_times_lost(const Version& before, const Version& accusing) {
+  for (const Accusation& each : accusing.accusations) {
+    const RouterIndex router = router_index(each.router);
+    if (router >= versions_.size() || std::ranges::count(before.accusations, each) != 0) continue;
+    const std::span<const Version> own = versions(router, 0);
+    const auto named = std::ranges::find(own, each.sequence, &Version::sequence);
+    if (named == own.end()) continue;
+    const Duration answered = named + 1 == own.end() ? Duration::max() : named[1].made;
+    times_lost_.emplace(router, std::pair(accusing.made, std::max(answered, accusing.made)));
+  }
+}
+
+bool Advertised::was_an_end_lost(LinkIndex link, Duration from, Duration to) const {
+  const TopologyLink& ends = evidence_.topology.links()[link];
+  return std::ranges::any_of(std::array{ends.a, ends.b}, [&](RouterIndex router) {
+    const auto [first, last] = times_lost_.equal_range(router);
+    return std::any_of(
+        first, last, [&](const auto& time) { return time.second.first <= to && time.second.second >= from; });
+  });
 }
 
 void Advertised::read(std::size_t host, const LogView& log) {
   const RouterIndex router = router_index(log.router);
   std::vector<AdvertLink> listed;
+  std::vector<Accusation> accusations;
   log.for_each<ControlRecord>([&](const ControlRecord& record) {
     const Duration time = evidence_.common_time(host, record.time);
     if (record.kind == ControlKind::kLinkChanged) {
@@ -55,11 +82,14 @@ void Advertised::read(std::size_t host, const LogView& log) {
       }
     } else if (record.kind == ControlKind::kLinkListed) {
       listed.push_back({record.port, {}, record.content_hash, LinkCondition{record.to}});
+    } else if (record.kind == ControlKind::kAccusationListed) {
+      accusations.push_back({record.origin, record.sequence});
     } else if (record.kind == ControlKind::kLinksAdvertised && record.part < kLinkParts) {
       std::vector<Version>& versions = versions_[router][record.part];
       positions_.try_emplace({{log.router, record.part}, {record.sequence, record.content_hash}},
                              versions.size());
-      versions.push_back({std::max(time, versions.back().made), record.to != 0, std::exchange(listed, {})});
+      versions.push_back({std::max(time, versions.back().made), record.to != 0, std::exchange(listed, {}),
+                          record.sequence, std::exchange(accusations, {})});
     }
   });
 }
@@ -70,7 +100,7 @@ std::optional<std::size_t> Advertised::position_of(AdvertKey key, AdvertVersion 
 }
 
 bool Advertised::was_up_throughout(LinkIndex link, Duration from, Duration to) const {
-  return std::ranges::all_of(is_up_[link], [&](const Statuses& end) {
+  return !was_an_end_lost(link, from, to) && std::ranges::all_of(is_up_[link], [&](const Statuses& end) {
     return std::ranges::all_of(in_force(end, from, to), says_up);
   });
 }

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "core/wire/advert.hpp"
+#include "core/wire/accusations.hpp"
 #include "lab/check/connectivity.hpp"
 #include "lab/check/evidence.hpp"
 
@@ -23,6 +23,8 @@ class Advertised {
     Duration made = Duration::min();
     bool drained = false;
     std::vector<AdvertLink> links;
+    Sequence sequence{};
+    std::vector<Accusation> accusations;
 
     const AdvertLink* find(PortNumber port) const;
   };
@@ -37,7 +39,11 @@ class Advertised {
   // Its position among those.
   std::optional<std::size_t> position_of(AdvertKey key, AdvertVersion version) const;
 
-  // The rest is about the time from `from` to `to`. A link is up while both ends say so.
+  // Rule L15: from each accusation until its answer.
+  const std::multimap<RouterIndex, std::pair<Duration, Duration>>& times_lost() const { return times_lost_; }
+
+  // The rest is about the time from `from` to `to`. A link is up while both ends say so, and
+  // neither is lost (rule L15).
   bool was_up_throughout(LinkIndex link, Duration from, Duration to) const;
   bool may_have_been_up(LinkIndex link, Duration from, Duration to) const;
   bool status_changed(LinkIndex link, Duration from, Duration to) const;
@@ -51,10 +57,13 @@ class Advertised {
   using Statuses = Timeline::History<bool>;
 
   void read(std::size_t host, const LogView& log);
+  void note_times_lost(const Version& before, const Version& accusing);
+  bool was_an_end_lost(LinkIndex link, Duration from, Duration to) const;
 
   const Evidence& evidence_;
   std::vector<std::array<Statuses, 2>> is_up_;  // By link and side.
   std::vector<std::array<std::vector<Version>, kLinkParts>> versions_;
+  std::multimap<RouterIndex, std::pair<Duration, Duration>> times_lost_;
   std::map<std::pair<AdvertKey, AdvertVersion>, std::size_t> positions_;
 };
 

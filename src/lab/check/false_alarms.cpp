@@ -70,10 +70,33 @@ void count_raised_costs(const Evidence& evidence, const Advertised& advertised, 
   }
 }
 
+// An accusation costs out the links that their own ends have not.
+void count_accusations(const Evidence& evidence, const Advertised& advertised, Report& report) {
+  std::map<LinkIndex, Duration> counted;
+  for (const auto& [router, lost] : advertised.times_lost()) {
+    const Duration time = lost.first;
+    for (const LinkIndex link : evidence.topology.links_of(router)) {
+      const auto [last, is_first] = counted.try_emplace(link, time);
+      const bool is_new =
+          is_first || std::chrono::abs(time - std::exchange(last->second, time)) > kTimeToTell;
+      if (!is_new || !is_false_alarm(evidence, link, time) ||
+          advertised.status_changed(link, time - kTimeToTell, time + kTimeToTell))
+        continue;
+
+      ++report.false_cost_outs;
+      if (report.false_alarms.size() >= evidence.options.max_offences) continue;
+      report.false_alarms.push_back(fmt::format("at {} {} was said to be lost, with the healthy link {}",
+                                                seconds_text(time), router_text(evidence.topology, router),
+                                                link_text(evidence.topology, link)));
+    }
+  }
+}
+
 }  // namespace
 
 void count_false_alarms(const Evidence& evidence, const Advertised& advertised, Report& report) {
   count_changes_of_status(evidence, report);
+  count_accusations(evidence, advertised, report);
   for (LinkIndex link = 0; link < evidence.topology.links().size(); ++link) {
     for (const unsigned side : {0U, 1U}) count_raised_costs(evidence, advertised, {link, side}, report);
   }

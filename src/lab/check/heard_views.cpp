@@ -110,6 +110,24 @@ HeardViews::Versions HeardViews::versions_in(const Period& period, RouterIndex o
   return all.subspan(oldest.second, newest.second - oldest.second + 1);
 }
 
+// Rule L15: by router. An accusation counts against the version that it names, or once, as a missed alarm.
+std::vector<bool> HeardViews::lost_in(const Period& period) const {
+  std::vector<bool> lost(evidence_.topology.routers().size());
+  for (RouterIndex accuser = 0; accuser < lost.size(); ++accuser) {
+    const Versions versions = versions_in(period, accuser, 0);
+    for (const Advertised::Version& version : versions) {
+      for (const Accusation& each : version.accusations) {
+        const RouterIndex router = router_index(each.router);
+        if (router >= lost.size()) continue;
+        lost[router] = lost[router] || std::ranges::count(versions.front().accusations, each) == 0 ||
+                       std::ranges::count(versions_in(period, router, 0), each.sequence,
+                                          &Advertised::Version::sequence) != 0;
+      }
+    }
+  }
+  return lost;
+}
+
 CostRanges HeardViews::costs_in(const Period& period) const {
   const Topology& topology = evidence_.topology;
   std::vector<CostRange> drains(topology.routers().size());
@@ -117,9 +135,12 @@ CostRanges HeardViews::costs_in(const Period& period) const {
     for (const Advertised::Version& version : versions_in(period, router, 0))
       drains[router].include(version.drained && router != period.router ? kCostOfADrain : 0);
   }
+  const std::vector<bool> lost = lost_in(period);
   const auto listing_at = [&](LinkEnd end) {
     const PortNumber port = port_at(topology, end);
-    return listing_of(port, versions_in(period, router_at(topology, end), part_of(port)));
+    Listing listing = listing_of(port, versions_in(period, router_at(topology, end), part_of(port)));
+    if (lost[router_at(topology, end)]) listing.penalty.include(kCostOfAnAlarm);
+    return listing;
   };
   CostRanges costs(topology.links().size());
   for (LinkIndex link = 0; link < costs.size(); ++link) {

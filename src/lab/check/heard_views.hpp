@@ -49,6 +49,7 @@ class HeardViews {
   };
 
   Life read(const LoggedLife& logged) const;
+  std::vector<bool> lost_in(const Period& period) const;
   Versions versions_in(const Period& period, RouterIndex origin, std::uint16_t part) const;
 
   const Evidence& evidence_;

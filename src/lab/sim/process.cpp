@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/wire/accusations.hpp"
 #include "core/wire/control_message.hpp"
 #include "lab/daemon/stock_routing.hpp"
 #include "lab/sim/draws.hpp"
@@ -149,6 +150,13 @@ void Process::report(const LinkStateEvent& event) {
 }
 
 Advert Process::copy_to_keep(const Advert& advert) {
+  for (const Accusation& each : accusations_in(advert)) {
+    if (advert.key().origin != router_id(router_) && each.router != router_id(router_)) continue;
+    in_order([this, accused = each.router] {
+      for (const PortSettings& port : surroundings_.settings_of(router_index(accused)).ports)
+        surroundings_.troubled_ports.note_accusation({accused, port.number}, fabric_.now());
+    });
+  }
   Originals& originals = surroundings_.originals;
   const std::uint32_t key = KeyRange::number_of(advert.key());
   if (advert.key().origin == router_id(router_))

@@ -18,6 +18,12 @@ class TroubledPorts {
     if (change.to == LinkStatus::kUp) mended_.emplace(port, now);
   }
 
+  // Rule L15. Its router is said to be lost.
+  void note_accusation(Address port, Instant now) {
+    ports_.insert(port);
+    if (const auto mended = mended_.find(port); mended != mended_.end()) mended->second = now;
+  }
+
   void forget_old(Instant now) {
     if (now < next_look_) return;
     next_look_ = now + kBetweenLooks;

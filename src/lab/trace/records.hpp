@@ -64,6 +64,7 @@ enum class ControlKind : std::uint8_t {
   kLinkListed,       // One link of the next kLinksAdvertised: `content_hash` is its cost, `to` its condition.
   kLinksAdvertised,  // The router made a part that holds links. `to` says whether it is drained.
   kTurnEnded,        // Its tables are up to date with all earlier records. Only some turns are noted.
+  kAccusationListed,  // One of the next kLinksAdvertised, against `origin` at `sequence`.
 };
 
 struct ControlRecord {

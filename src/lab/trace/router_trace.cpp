@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "core/wire/accusations.hpp"
+
 namespace plantain {
 namespace {
 
@@ -61,6 +63,10 @@ void ControlWriter::record_links(const Advert& advert, Instant now) {
                                        .kind = ControlKind::kLinkListed,
                                        .port = link.port,
                                        .to = raw(link.condition)}));
+  }
+  for (const auto& [router, sequence] : accusations_in(advert)) {
+    log_.append(bytes_of(ControlRecord{
+        .time = now, .sequence = sequence, .origin = router, .kind = ControlKind::kAccusationListed}));
   }
   ControlRecord record =
       advert_record(ControlKind::kLinksAdvertised, advert.key(), advert.version(), now, {});

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/routing/edge_penalty.hpp"
+#include "core/wire/accusations.hpp"
 #include "core/wire/features.hpp"
 #include "core/wire/port_labels.hpp"
 
@@ -78,6 +79,7 @@ GraphBuilder::GraphBuilder(RouterId self, const Database& database, Instant now)
 
 void GraphBuilder::read(AdvertKey key, Instant now) {
   if (key.part == 0) read_features(*database_.find(key));
+  if (key.part == 0) read_accusations(*database_.find(key));
   const GraphShape& shape = *graph_.shape;
   const auto node = shape.node_of(key.origin);
   reads_ += needs_reshape_;
@@ -102,6 +104,30 @@ void GraphBuilder::read(AdvertKey key, Instant now) {
     if (other == nullptr) continue;
     for (const AdvertLink link : other->links())
       needs_reshape_ = needs_reshape_ || database_.listed_back(key.origin, link);
+  }
+}
+
+// Rule L15. One that is answered before this router hears of it is an alarm that it has missed (rule R10).
+void GraphBuilder::read_accusations(const Advert& first_part) {
+  const GraphShape& shape = *graph_.shape;
+  const auto for_each_edge = [&](RouterId router, const auto& act) {
+    const std::optional<NodeIndex> node = shape.node_of(router);
+    for (EdgeIndex edge = node ? shape.first_edge(*node) : 0; node && edge < shape.end_edge(*node); ++edge)
+      act(edge);
+  };
+  if (lost_ != database_.lost()) {
+    std::vector<RouterId> changed;
+    std::ranges::set_symmetric_difference(lost_, database_.lost(), std::back_inserter(changed));
+    lost_ = database_.lost();
+    for (const RouterId router : changed)
+      for_each_edge(router, [this](EdgeIndex edge) { reprice_link(edge); });
+  }
+  for (const auto& [router, sequence] : accusations_in(first_part)) {
+    if (std::exchange(last_accused_[router], sequence) == sequence || lost_.contains(router)) continue;
+    for_each_edge(router, [&](EdgeIndex edge) {
+      missed_alarms_.insert(missed_alarms_.end(), {edge, shape.edges()[edge].reverse});
+      changed_ = true;
+    });
   }
 }
 
@@ -212,8 +238,12 @@ Cost GraphBuilder::price(EdgeIndex index) const {
   const Listing& near = listings_[index];
   const Listing& far = listings_[edge.reverse];
   const bool is_dearest = std::max(near.cost, far.cost) == kMaxLinkCost;
-  const LinkCondition least = is_dearest ? LinkCondition::kDrained : LinkCondition::kClean;
   const GraphShape& shape = *graph_.shape;
+  const bool has_lost_end =
+      !lost_.empty() && (lost_.contains(shape.id_of(edge.from)) || lost_.contains(shape.id_of(edge.to)));
+  const LinkCondition least = has_lost_end ? LinkCondition::kSuspect
+                              : is_dearest ? LinkCondition::kDrained
+                                           : LinkCondition::kClean;
   // While an older router is in the database, 0.10.0 goes by its features, and all must price links alike.
   const EdgePenalty penalty{
       .of_link = penalty_of(std::max({near.condition, far.condition, least})),

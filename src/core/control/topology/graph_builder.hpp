@@ -51,6 +51,7 @@ class GraphBuilder {
   void watch_alarm(EdgeIndex edge, const Listing& next, Instant now);
   Cost price(EdgeIndex edge) const;
   void reprice_link(EdgeIndex out);
+  void read_accusations(const Advert& first_part);
   void read_features(const Advert& first_part);
   StatedLabels all_labels() const;
   void reshape(Instant now);
@@ -64,6 +65,8 @@ class GraphBuilder {
   absl::btree_map<RouterId, std::uint32_t> missing_features_;  // Of the routers that miss any.
   std::array<int, 32> routers_missing_{};                      // By feature.
   absl::btree_map<AdvertKey, StatedLabels> labels_;            // Of the parts that have any.
+  absl::btree_set<RouterId> lost_;                             // As the edges are priced.
+  absl::btree_map<RouterId, Sequence> last_accused_;
   AlarmWatch alarms_;
   std::vector<EdgeIndex> missed_alarms_;
   bool changed_ = false;

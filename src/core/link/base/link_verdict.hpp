@@ -69,8 +69,9 @@ struct LinkVerdict {
   Health health = Health::kUnproven;
   HealthReason reason = HealthReason::kNone;
   Finding finding = Finding::kNone;
-  bool was_cut = false;       // Its last silence lost what was sent, as no stall does.
-  bool is_withdrawn = false;  // It is silent for too long to be even a last resort.
+  bool was_cut = false;         // Its last silence lost what was sent, as no stall does.
+  bool is_withdrawn = false;    // It is silent for too long to be even a last resort.
+  bool is_turned_back = false;  // Another router's link to the neighbour is quiet too, if only briefly.
 
   bool operator==(const LinkVerdict&) const = default;
 };
