@@ -321,6 +321,8 @@ bool ControlPlane::is_idle() const {
          (!parts.own_paths || parts.own_paths->is_idle());
 }
 
+bool ControlPlane::is_stub() const { return parts_->link_state.is_stub(); }
+
 bool ControlPlane::has_duplicate_id(Instant now) const { return parts_->link_state.has_duplicate_id(now); }
 
 std::vector<RouterId> ControlPlane::routers_without(std::uint32_t feature) const {

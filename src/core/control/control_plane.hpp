@@ -83,6 +83,8 @@ class ControlPlane {
   std::uint64_t database_digest() const;
   // True when no link is syncing, no change waits to be installed and no path search is due.
   bool is_idle() const;
+  // No news or route passes through this router (rule F6).
+  bool is_stub() const;
   bool has_duplicate_id(Instant now) const;
   // Those that keep the network from using one of core/wire/features.hpp.
   std::vector<RouterId> routers_without(std::uint32_t feature) const;

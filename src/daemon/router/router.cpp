@@ -41,6 +41,10 @@ constexpr std::size_t kMuchJunk = 64 << 10;
 constexpr std::size_t kSocketBytesPerDatagram = 768;
 constexpr Duration kJunkMemory = 10s;
 constexpr Duration kStrangersInterval = 10ms;
+// Linux runs first the thread whose slice would end first. A worker's counts as about 9 ms.
+constexpr Duration kSliceAheadOfWorkers = 100us;
+constexpr Duration kSliceBehindWorkers = 30ms;
+constexpr Duration kLatenessMemory = 2s;
 
 DataPlaneSettings data_plane_settings(const RouterConfig& config, const CustomerSide& customers,
                                       const ControlUnderlay& control,
@@ -140,7 +144,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& fo
 Router::~Router() = default;
 
 void Router::run(const std::function<void()>& on_hangup) {
-  set_up_thread("plantaind", {.slice = 100us});
+  choose_slice();
   ::prctl(PR_SET_TIMERSLACK, Duration(10us).count());
   try {
     while (!may_go_) take_turn(on_hangup);
@@ -160,6 +164,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   now_ = std::chrono::steady_clock::now();
   const bool at_beat = now_ >= plane_.next_beat();
   if (at_beat) beat_lateness_.add(now_ - plane_.next_beat());
+  if (now_ - plane_.next_beat() > settings().timers.beat) last_late_ = now_;
   watch_workers();
   succession_.keep(customers_.device().get(), data_.all_read_until(), now_);
   if (igp_agent_) igp_agent_->show_life(data_.overdue(now_), now_);
@@ -182,6 +187,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   sockets_.flush();
   if (on_turn_end_) on_turn_end_();
   recorder_.end_turn(now_);
+  choose_slice();
   watchdog_.feed(data_.overdue(now_), now_);
   standby_.look(plane_, now_);
   policy_log_.look(plane_, standby_, now_);
@@ -199,6 +205,14 @@ void Router::watch_workers() {
   // Twice, since the far end may be as late, and this one later still before the next look.
   const Duration late = 2 * std::max(data_.recent_lateness(), counts ? overdue : 0ns);
   workers_lateness_ = std::max(late - SilenceLimits{}.suspect, Duration{});
+}
+
+// Nobody waits for a stub's news, so on a shared host it lets other routers' workers go first. Its share of a
+// core stays the same, and unlike a nice value a slice can be taken back without privileges.
+void Router::choose_slice() {
+  const bool gives_way = plane_.is_stub() && now_ >= last_late_ + kLatenessMemory && workers_lateness_ == 0ns;
+  const Duration slice = gives_way ? kSliceBehindWorkers : kSliceAheadOfWorkers;
+  if (std::exchange(slice_, slice) != slice) set_up_thread("plantaind", {.slice = slice});
 }
 
 void Router::read_datagrams(Poller::Sources ready, bool at_beat) {

@@ -87,6 +87,7 @@ class Router final : private ControlShell {
 
   void take_turn(const std::function<void()>& on_hangup);
   void watch_workers();
+  void choose_slice();
   void read_datagrams(Poller::Sources ready, bool at_beat);
   void pace_strangers(bool were_read);
   void read_pulses();
@@ -136,6 +137,8 @@ class Router final : private ControlShell {
   Histogram beat_lateness_;
   Duration workers_lateness_{};
   Instant overdue_since_ = kNever;
+  Instant last_late_ = Instant::min();
+  Duration slice_{};
   std::function<void(const LinkStateEvent&)> on_event_;
   std::function<void()> on_turn_end_;
   std::shared_ptr<const RouteTable> published_routes_;
