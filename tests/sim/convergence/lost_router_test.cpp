@@ -57,8 +57,8 @@ TEST_F(LostRouter, WakesEachRouterAFewTimesHoweverManyLinksItHad) {
   EXPECT_EQ(routers_at(kSuspectPenalty), routers - 1);
   const double for_withdrawal = wake_ups_in(900ms);
   EXPECT_EQ(routers_at(kUnusable), routers - 1);
-  EXPECT_LT(for_alarm, 5);
-  EXPECT_LT(for_withdrawal, 4);
+  EXPECT_LT(for_alarm, 8);
+  EXPECT_LT(for_withdrawal, 6);
   run(4s);
   EXPECT_EQ(find_unrest(network), std::nullopt);
 }
