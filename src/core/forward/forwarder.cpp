@@ -454,7 +454,8 @@ class Forwarder::Engine {
   void review_waits_for_routers() {
     for_routers_.review(
         links_.now(),
-        [this](Record& record) {
+        [this](
+            Record record) {  // A copy, since what is stamped here must leave by the port of that decision.
           return has_entered(record) ? is_too_early(record) || awaits_router(record, next_hop_.decide(record))
                                      : edge_.awaits_router(record.payload, record.header.egress);
         },
