@@ -192,7 +192,7 @@ void LinkState::pass_on(const Advert& advert, const Effect& effect, const Adjace
   const Adjacency* source = &from;
   Urgency urgency = effect.urgency();
   if (can_spare(port, from, effect)) {
-    urgency = Urgency::kQuietly;
+    urgency = effect.kind == Effect::Kind::kBurial ? Urgency::kAtNextBeat : Urgency::kQuietly;
   } else if (effect.kind == Effect::Kind::kPlanned && &port != &from) {
     if (around.is_doubled(from.neighbor(), port.neighbor())) source = nullptr;  // It has not told this one.
     if (port.is_trusted(next_beat_) && around.is_doubled(settings().id, port.neighbor()))
