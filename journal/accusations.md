@@ -1,0 +1,1 @@
+# A router's death as one piece of news
