@@ -1,7 +1,6 @@
 #include "lab/runner/generator.hpp"
 
 #include <algorithm>
-#include <map>
 #include <thread>
 
 #include "lab/runner/bundles.hpp"
@@ -34,16 +33,16 @@ class Generator {
  public:
   Generator(const TrafficJob& job, Instant zero)
       : job_(job), zero_(zero), socket_({{IpFamily::kV4, {127, 0, 0, 1}}, 0}), log_(job.logs) {
-    for (const RouterIndex router : job.routers) sources_[router].access = job.placement.access(router);
+    std::vector<Source> by_router(job.scenario.modes.size());
     const Duration joined = std::max(elapsed(), Duration{});
     const TrafficSettings& traffic = job.scenario.traffic;
     for (std::size_t index = 0; index < job.model.streams().size(); ++index) {
       const Stream& stream = job.model.streams()[index];
-      const auto source = sources_.find(stream.source);
-      if (source == sources_.end()) continue;
       const std::uint64_t first = packet_id(index, job.model.count_due(index, joined));
-      source->second.cursors.push_back({first, job.model.due(first), is_watched(stream, traffic)});
+      by_router[stream.source].cursors.push_back({first, job.model.due(first), is_watched(stream, traffic)});
     }
+    for (const RouterIndex router : job.routers)
+      sources_.push_back({job.placement.access(router), by_router[router].cursors});
   }
 
   void run() {
@@ -51,7 +50,7 @@ class Generator {
     Duration next_flush{};
     for (Duration round = elapsed(); round < end; round = elapsed()) {
       Duration next = end;
-      for (auto& [router, source] : sources_) {
+      for (Source& source : sources_) {
         if (source.next_send <= round) send_due(source);
         next = std::min(next, source.next_send);
       }
@@ -62,7 +61,7 @@ class Generator {
       }
       std::this_thread::sleep_until(zero_ + std::max(next, round + kShortestGeneratorSleep));
     }
-    for (auto& [router, source] : sources_) send_due(source);
+    for (Source& source : sources_) send_due(source);
     job_.tally.sent += sent_;
     report_skip();
     log_.flush();
@@ -126,7 +125,7 @@ class Generator {
   Instant zero_;
   UdpSocket socket_;
   SentWriter log_;
-  std::map<RouterIndex, Source> sources_;
+  std::vector<Source> sources_;
   Bytes bundle_ = Bytes(kLargestBundle);
   std::size_t used_ = 0;
   std::uint64_t sent_ = 0;

@@ -9,10 +9,28 @@
 #include "lab/traffic/test_packet.hpp"
 
 namespace plantain {
+namespace {
+
+constexpr Duration kLongestSinkSleep = 20ms;
+constexpr double kKernelBytesPerDatagram = 768;
+
+// Reading a socket costs more than checking a packet. So a sink sleeps for as long as one socket could hold
+// the whole network's traffic.
+Duration time_between_reads(const TrafficJob& job, int buffer_bytes) {
+  double pps = 1;
+  for (const Stream& stream : job.model.streams()) pps += stream.pps;
+  pps *= peak_overload(job.scenario);
+  const double bytes_per_second = pps * (mean_packet_size(job.scenario.traffic) + kKernelBytesPerDatagram);
+  return std::max(job.fitting.bundle_wait,
+                  std::min(from_seconds(buffer_bytes / bytes_per_second), kLongestSinkSleep));
+}
+
+}  // namespace
 
 void run_sink(const TrafficJob& job) {
   ArrivalWriter log(job.logs);
   SinkSockets sockets(job.placement, job.routers);
+  const Duration interval = time_between_reads(job, sockets.buffer_bytes());
   const Instant zero = job.await_zero();
   const Instant end = zero + job.scenario.duration + kLongestTransit;
   std::this_thread::sleep_until(zero);
@@ -28,7 +46,7 @@ void run_sink(const TrafficJob& job) {
       }
     });
     job.tally.arrived += arrived;
-    std::this_thread::sleep_until(round + job.fitting.bundle_wait);
+    std::this_thread::sleep_until(round + interval);
   }
   job.tally.sink_overflows += sockets.overflows();
 }

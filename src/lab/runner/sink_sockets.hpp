@@ -28,6 +28,7 @@ class SinkSockets {
   }
 
   std::uint64_t overflows() const;
+  int buffer_bytes() const { return sinks_.front().socket.receive_buffer_bytes(); }
 
  private:
   struct Sink {

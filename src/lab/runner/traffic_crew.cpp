@@ -5,11 +5,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "common/base/thread_priority.hpp"
 #include "lab/runner/sink.hpp"
-#include "runtime/worker/catch_up.hpp"
 
 namespace plantain {
 namespace {
@@ -19,6 +17,14 @@ constexpr double kPacketSeconds = 0.25e-6;
 constexpr double kByteSeconds = 1e-9;  // For packets of one size, if that comes to more.
 constexpr double kDatagramSeconds = 5e-6;
 constexpr double kCoresPerProcess = 0.5;
+// Real customers do not queue for their router's cores, and a hub's worker can rise by eight steps.
+constexpr int kStepsAboveRouters = 10;
+
+// As far as Linux allows.
+void outrank_routers() {
+  const int routers = thread_nice();
+  for (int step = 1; step <= kStepsAboveRouters; ++step) set_thread_nice(routers - step);
+}
 
 std::shared_ptr<TrafficTally> map_shared_tally() {
   void* memory =
@@ -39,16 +45,6 @@ std::vector<double> estimate_work(const Scenario& scenario, const TrafficModel& 
     work[stream.source] += pps * packet_seconds + bundles * kDatagramSeconds;
   }
   return work;
-}
-
-double bytes_per_second(const Scenario& scenario, const TrafficModel& model,
-                        const std::vector<RouterIndex>& sources) {
-  const std::set<RouterIndex> is_source(sources.begin(), sources.end());
-  double pps = 0;
-  for (const Stream& stream : model.streams()) {
-    if (is_source.contains(stream.source)) pps += stream.pps;
-  }
-  return pps * mean_packet_size(scenario.traffic);
 }
 
 std::vector<std::vector<RouterIndex>> share_out(std::vector<RouterIndex> routers,
@@ -75,12 +71,10 @@ TrafficCrew::TrafficCrew(const Scenario& scenario, const Placement& placement,
   const TrafficModel model(scenario);
   for (const auto& routers :
        share_out(placement.local_routers(), estimate_work(scenario, model, fitting.bundle_wait))) {
-    // Or the hubs that their traffic makes would outrank them.
-    const int nice = thread_nice() - nice_steps_for(bytes_per_second(scenario, model, routers));
     const TrafficJob job{scenario, model, placement, routers, logs, fitting, *tally_};
     for (const auto& [name, run] : {std::pair{"lab-generator", &run_generator}, {"lab-sink", &run_sink}}) {
       processes_.push_back(ChildProcess::fork(name, [&, run = run] {
-        set_thread_nice(nice);
+        outrank_routers();
         run(job);
       }));
     }
