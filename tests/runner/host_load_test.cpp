@@ -26,6 +26,12 @@ TEST(HostLoad, IsSaturatedByAnyFullSecondButNotByABurst) {
   EXPECT_FALSE(after({90, 0, 0, 0, 90, 0, 0, 0, 90}).was_saturated());
 }
 
+TEST(HostLoad, StaysFullUntilThereIsPlentyOfRoom) {
+  EXPECT_FALSE(after({20, 20, 20, 20}).is_full());
+  EXPECT_TRUE(after({5, 5, 5, 5, 20, 20, 20, 20}).is_full());
+  EXPECT_FALSE(after({5, 5, 5, 5, 40, 40, 40, 40}).is_full());
+}
+
 TEST(HostLoad, ReportsTheBusiestSecond) {
   HostFigures figures;
   after({100, 50, 50, 50, 50, 100}).add_figures(figures);

@@ -16,6 +16,9 @@ constexpr Duration kNotedLag = 50ms;
 constexpr Duration kFlushInterval = 1s;
 // Larger bundles would be slow for the kernel to allocate, and are no cheaper to read.
 constexpr std::size_t kLargestBundle = 30'000;
+// A datagram costs as much as thirty packets. So on a full host, a source waits until it has a few.
+constexpr double kPacketsWorthADatagram = 4;
+constexpr Duration kLongestThrift = 16ms;
 
 struct Cursor {
   std::uint64_t next_id;
@@ -26,6 +29,7 @@ struct Cursor {
 struct Source {
   Endpoint access;
   std::vector<Cursor> cursors;
+  Duration thrift{};  // The least time between its bundles on a full host.
   Duration next_send{};
 };
 
@@ -33,16 +37,22 @@ class Generator {
  public:
   Generator(const TrafficJob& job, Instant zero)
       : job_(job), zero_(zero), socket_({{IpFamily::kV4, {127, 0, 0, 1}}, 0}), log_(job.logs) {
-    std::vector<Source> by_router(job.scenario.modes.size());
+    std::vector<std::vector<Cursor>> cursors(job.scenario.modes.size());
+    std::vector<double> pps(cursors.size(), 1);
     const Duration joined = std::max(elapsed(), Duration{});
     const TrafficSettings& traffic = job.scenario.traffic;
     for (std::size_t index = 0; index < job.model.streams().size(); ++index) {
       const Stream& stream = job.model.streams()[index];
       const std::uint64_t first = packet_id(index, job.model.count_due(index, joined));
-      by_router[stream.source].cursors.push_back({first, job.model.due(first), is_watched(stream, traffic)});
+      cursors[stream.source].push_back({first, job.model.due(first), is_watched(stream, traffic)});
+      pps[stream.source] += stream.pps;
     }
-    for (const RouterIndex router : job.routers)
-      sources_.push_back({job.placement.access(router), by_router[router].cursors});
+    // Capacities are scaled for the bundles that an idle host makes.
+    const Duration longest = job.scenario.capacity ? 0s : kLongestThrift;
+    for (const RouterIndex router : job.routers) {
+      sources_.push_back({job.placement.access(router), cursors[router],
+                          std::min(from_seconds(kPacketsWorthADatagram / pps[router]), longest)});
+    }
   }
 
   void run() {
@@ -59,7 +69,8 @@ class Generator {
         log_.flush();
         next_flush = round + kFlushInterval;
       }
-      std::this_thread::sleep_until(zero_ + std::max(next, round + kShortestGeneratorSleep));
+      const Duration shortest = job_.tally.is_host_full ? shortest_sleep_if_full_ : kShortestGeneratorSleep;
+      std::this_thread::sleep_until(zero_ + std::max(next, round + shortest));
     }
     for (Source& source : sources_) send_due(source);
     job_.tally.sent += sent_;
@@ -81,6 +92,7 @@ class Generator {
       source.next_send =
           std::min(source.next_send, cursor.due + (cursor.watched ? Duration{} : job_.fitting.bundle_wait));
     }
+    if (job_.tally.is_host_full) source.next_send = std::max(source.next_send, time + source.thrift);
     send_bundle(source);
   }
 
@@ -130,6 +142,7 @@ class Generator {
   std::size_t used_ = 0;
   std::uint64_t sent_ = 0;
   Standstill skip_;
+  Duration shortest_sleep_if_full_ = job_.scenario.capacity ? kShortestGeneratorSleep : 1ms;
 };
 
 }  // namespace

@@ -13,6 +13,8 @@ namespace plantain {
 namespace {
 
 constexpr double kSaturated = 0.95;
+constexpr double kFull = 0.9;
+constexpr double kRoomy = 0.7;
 // The columns of /proc/stat. Those after these are already counted in the first two.
 enum Column { kUser, kNice, kSystem, kIdle, kIoWait, kIrq, kSoftIrq, kSteal, kColumns };
 
@@ -45,7 +47,9 @@ void HostLoad::note(const CpuTimes& times, Instant now) {
     const CpuTimes& before = last_second_.front().second;
     const double total = times.total - before.total;
     if (total <= 0) continue;
-    busiest_ = std::max(busiest_, 1 - (times.idle - before.idle) / total);
+    const double busy = 1 - (times.idle - before.idle) / total;
+    busiest_ = std::max(busiest_, busy);
+    is_full_ = busy >= (is_full_ ? kRoomy : kFull);
     most_stolen_ = std::max(most_stolen_, (times.stolen - before.stolen) / total);
   }
 }

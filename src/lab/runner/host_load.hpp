@@ -23,12 +23,15 @@ class HostLoad {
   void note(const CpuTimes& times, Instant now);
 
   bool was_saturated() const;
+  // From a second that was nearly saturated until one that left plenty.
+  bool is_full() const { return is_full_; }
   void add_figures(HostFigures& figures) const;
 
  private:
   std::deque<std::pair<Instant, CpuTimes>> last_second_;
   double busiest_ = 0;  // Shares of any one second.
   double most_stolen_ = 0;
+  bool is_full_ = false;
 };
 
 }  // namespace plantain

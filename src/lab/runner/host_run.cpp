@@ -180,6 +180,7 @@ class HostSession {
       next_tick_ = elapsed() + kTick;
       collect_failures();
       host_load_.note(read_cpu_times(), now());
+      traffic_.set_host_full(host_load_.is_full());
       show_progress();
     }
   }

@@ -16,6 +16,7 @@ class TrafficCrew {
               const Fitting& fitting);
 
   void set_zero(Instant zero) { tally_->zero = zero; }
+  void set_host_full(bool is_full) { tally_->is_host_full = is_full; }
   const TrafficTally& tally() const { return *tally_; }
   // Waits for the processes to end. Returns what went wrong with them.
   std::vector<std::string> finish();

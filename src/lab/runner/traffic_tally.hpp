@@ -19,6 +19,7 @@ struct Standstill {
 
 struct TrafficTally {
   std::atomic<Instant> zero = kNever;  // The lab sets time 0 a little before it comes.
+  std::atomic<bool> is_host_full;
 
   std::atomic<std::uint64_t> sent;
   std::atomic<std::uint64_t> skipped;  // A generator was too far behind to send them.
