@@ -32,6 +32,17 @@ TEST(HostLoad, StaysFullUntilThereIsPlentyOfRoom) {
   EXPECT_FALSE(after({5, 5, 5, 5, 40, 40, 40, 40}).is_full());
 }
 
+TEST(HostLoad, IsStarvedWhileHalfOfItsTimeIsStolen) {
+  HostLoad load;
+  CpuTimes times;
+  for (Duration time{}; time < 9s; time += 250ms) {
+    load.note(times, Instant(time));
+    times.total += 100;
+    times.stolen += time >= 3s && time < 5s ? 80 : 10;
+  }
+  EXPECT_THAT(load.starved(Instant(1s)), testing::ElementsAre(Spell{1750ms, 4250ms}));
+}
+
 TEST(HostLoad, ReportsTheBusiestSecond) {
   HostFigures figures;
   after({100, 50, 50, 50, 50, 100}).add_figures(figures);

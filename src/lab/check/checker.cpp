@@ -168,6 +168,15 @@ void note_doubtful_times(const Run& run, Report& report) {
                   seconds_text(widest)));
 }
 
+void note_starved_pairs(Report& report) {
+  const PacketCounts& packets = report.packets;
+  if (packets.starved_ends + packets.starved_ways == 0) return;
+  report.notes.push_back(fmt::format(
+      "recovery and spreading leave out {} packets from or to starved routers, of which {} were lost, and {} "
+      "with no way but through them, of which {} were lost",
+      packets.starved_ends, packets.starved_ends_lost, packets.starved_ways, packets.starved_ways_lost));
+}
+
 }  // namespace
 
 Report check(const Run& run, const CheckOptions& options) {
@@ -179,8 +188,10 @@ Report check(const Run& run, const CheckOptions& options) {
   look_for_missing_records(evidence, report);
   note_clock_errors(evidence, report);
   note_doubtful_times(run, report);
+  report.notes.insert(report.notes.end(), run.findings.begin(), run.findings.end());
   const Advertised advertised(evidence);
   judge_packets(evidence, advertised, report);
+  note_starved_pairs(report);
   report[Promise::kRestart] = judge_restarts(evidence);
   count_false_alarms(evidence, advertised, report);
   report.capacity.fullest_link = evidence.link_loads.fullest_share(capacity_counts_from(run.scenario));

@@ -110,6 +110,9 @@ std::vector<std::uint64_t> distances_from(const Topology& topology, RouterIndex 
 
 Groups connected_groups(const Snapshot& network, Usable usable) {
   return flood_groups(network, [&](LinkIndex link) {
+    const TopologyLink& ends = network.topology.links()[link];
+    if (usable == Usable::kFed && (network.routers[ends.a].starved || network.routers[ends.b].starved))
+      return false;
     return usable == Usable::kHealthy ? network.links[link].is_healthy() : !network.links[link].failed;
   });
 }

@@ -22,7 +22,7 @@ inline constexpr std::uint64_t kCostOfAnAlarm = 1ULL << 56;
 std::vector<std::uint64_t> distances_from(const Topology& topology, RouterIndex source,
                                           const std::function<std::uint64_t(LinkEnd)>& cost);
 
-enum class Usable : std::uint8_t { kNotFailed, kHealthy };
+enum class Usable : std::uint8_t { kNotFailed, kHealthy, kFed };
 
 // Running routers that usable links connect.
 Groups connected_groups(const Snapshot& network, Usable usable);

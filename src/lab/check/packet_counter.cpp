@@ -53,14 +53,22 @@ void PacketCounter::see(const Packet& packet) {
   ++bin.sent;
   counts_.traced += packet.plan.traced;
   counts_.duplicated += packet.duplicated;
-  if (packet.sent >= capacity_counts_from(evidence_.run.scenario) &&
-      evidence_.timeline.reach_at(packet.sent).any->joins(packet.pair())) {
+  const Reach& reach = evidence_.timeline.reach_at(packet.sent);
+  if (reach.starves(packet.pair())) count_starved(packet);
+  if (packet.sent >= capacity_counts_from(evidence_.run.scenario) && reach.any->joins(packet.pair())) {
     ++capacity_.sent;
     capacity_.delivered += !packet.is_lost();
   }
   if (packet.is_lost()) return count_loss(packet, bin);
   ++counts_.delivered;
   ++bin.delivered;
+}
+
+void PacketCounter::count_starved(const Packet& packet) {
+  const bool at_an_end = evidence_.timeline.router_at(packet.plan.source, packet.sent).starved ||
+                         evidence_.timeline.router_at(packet.plan.destination, packet.sent).starved;
+  ++(at_an_end ? counts_.starved_ends : counts_.starved_ways);
+  (at_an_end ? counts_.starved_ends_lost : counts_.starved_ways_lost) += packet.is_lost();
 }
 
 void PacketCounter::count_journey(const Packet& packet) {
@@ -111,7 +119,8 @@ void PacketCounter::add_to(Report& report) const {
        {&PacketCounts::sent, &PacketCounts::delivered, &PacketCounts::traced, &PacketCounts::stamped,
         &PacketCounts::stamped_in_transit, &PacketCounts::stamped_for_legacy, &PacketCounts::downgraded,
         &PacketCounts::unreachable, &PacketCounts::late, &PacketCounts::duplicated,
-        &PacketCounts::misdelivered, &PacketCounts::unobserved}) {
+        &PacketCounts::misdelivered, &PacketCounts::unobserved, &PacketCounts::starved_ends,
+        &PacketCounts::starved_ends_lost, &PacketCounts::starved_ways, &PacketCounts::starved_ways_lost}) {
     report.packets.*field += counts_.*field;
   }
   report.detours_at_rest += detours_at_rest_;

@@ -16,6 +16,7 @@ class PacketCounter {
 
  private:
   void count_journey(const Packet& packet);
+  void count_starved(const Packet& packet);
   void count_loss(const Packet& packet, DeliveryBin& bin);
   // Returns whether the network was stable.
   bool count_reason(std::map<std::string_view, ReasonCount>& counts, std::string_view reason,

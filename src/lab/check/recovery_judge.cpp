@@ -80,7 +80,8 @@ void RecoveryJudge::see(const Packet& packet) {
   const Timeline& timeline = evidence_.timeline;
   const std::optional<std::size_t> window = timeline.window_at(packet.sent);
   const std::optional<std::size_t> overload = timeline.overload_at(packet.sent);
-  if ((!window && !overload) || !packet.counts()) return;
+  if ((!window && !overload) || !packet.counts() || timeline.reach_at(packet.sent).starves(packet.pair()))
+    return;
   const QuietWindow& quiet = window ? timeline.windows()[*window] : timeline.overloads()[overload.value()];
   const auto loss = packet.is_lost() ? std::optional(explain_loss(evidence_, packet)) : std::nullopt;
   const bool due = is_due(packet, loss, quiet);

@@ -41,6 +41,11 @@ struct PacketCounts {
   std::uint64_t misdelivered = 0;
   std::uint64_t damaged = 0;
   std::uint64_t unobserved = 0;  // Sent towards a host whose records are gone; not part of `sent`.
+  // Of `sent`, those that recovery and spreading leave out, and the lost ones among them.
+  std::uint64_t starved_ends = 0;  // Their source or destination was starved.
+  std::uint64_t starved_ends_lost = 0;
+  std::uint64_t starved_ways = 0;  // Neither was, but every way between them led through a starved router.
+  std::uint64_t starved_ways_lost = 0;
 };
 
 // Pairs that had to spread in a window, and had too few flows in it to be judged.

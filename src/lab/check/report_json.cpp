@@ -35,7 +35,11 @@ Json packets_json(const PacketCounts& packets) {
           {"duplicated", packets.duplicated},
           {"misdelivered", packets.misdelivered},
           {"damaged", packets.damaged},
-          {"unobserved", packets.unobserved}};
+          {"unobserved", packets.unobserved},
+          {"starved_ends", packets.starved_ends},
+          {"starved_ends_lost", packets.starved_ends_lost},
+          {"starved_ways", packets.starved_ways},
+          {"starved_ways_lost", packets.starved_ways_lost}};
 }
 
 Json promises_json(const Report& report) {

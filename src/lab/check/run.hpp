@@ -1,6 +1,7 @@
 // All that the checker knows about a run: the scenario, and what each host recorded.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -26,6 +27,17 @@ struct Death {
   Duration latest = Duration::max();
 };
 
+// From time 0.
+struct Spell {
+  Duration from{};
+  Duration to{};
+
+  Duration overlap(const Spell& other) const {
+    return std::max(Duration{}, std::min(to, other.to) - std::max(from, other.from));
+  }
+  auto operator<=>(const Spell&) const = default;
+};
+
 // What one host's lab measured by itself. The report adds these up, or takes the largest of a "max".
 struct HostFigures {
   std::optional<ControlCpu> control_cpu;  // None if the host's routers were never quiet.
@@ -33,10 +45,13 @@ struct HostFigures {
   std::uint64_t damaged_packets = 0;  // They reached a sink, but not as they were sent.
   // Further figures, by the key that they get in the report. Keys that end in "_max" are not added up.
   std::vector<std::pair<std::string, double>> more;
-  // Why the run cannot be judged, such as a generator that fell behind.
+  // Why the run cannot be judged, such as a generator that died.
   std::vector<std::string> problems;
   bool started_unconverged = false;  // Also among the problems.
   std::vector<Death> deaths;
+  std::vector<Spell> starved;  // It was short of CPU.
+  // What its generators and sinks then failed to do. They are problems unless its routers can be set apart.
+  std::vector<std::string> shortfalls;
 };
 
 // One run of the lab on one host. A host that is started again during a run has a second one.
@@ -57,6 +72,7 @@ struct Run {
   const Scenario& scenario;
   std::vector<HostRun> hosts;
   std::vector<Event> outside_events;  // Faults that the lab did not make.
+  std::vector<std::string> findings;  // Says which of those the hosts' labs found by themselves.
 };
 
 // Sinks keep listening, and nothing is stopped, for this long after the scenario's end.

@@ -13,6 +13,7 @@
 #include "common/input/text_file.hpp"
 #include "lab/check/packed_logs.hpp"
 #include "lab/check/run_files.hpp"
+#include "lab/check/starved_hosts.hpp"
 #include "lab/scenario/scenario_file.hpp"
 
 namespace plantain {
@@ -59,6 +60,11 @@ std::optional<ControlCpu> control_cpu_from(const json& figures) {
                     Duration(figures.value("control_cpu_doubt_ns", std::int64_t{0}))};
 }
 
+json spell_json(const Spell& spell) { return {spell.from / 1ns, spell.to / 1ns}; }
+Spell spell_from(const json& saved) {
+  return {Duration(saved.at(0).get<std::int64_t>()), Duration(saved.at(1).get<std::int64_t>())};
+}
+
 HostRun host_from(const json& saved) {
   HostRun host{saved.at("host"), saved.at("routers"),
                Instant(Duration(saved.at("zero_ns").get<std::int64_t>())),
@@ -73,6 +79,9 @@ HostRun host_from(const json& saved) {
     death.earliest = Duration(saved_death.value("earliest_ns", death.earliest / 1ns));
     death.latest = Duration(saved_death.value("latest_ns", death.latest / 1ns));
   }
+  for (const json& spell : figures.value("starved_ns", json::array()))
+    host.figures->starved.push_back(spell_from(spell));
+  host.figures->shortfalls = figures.value("shortfalls", std::vector<std::string>{});
   return host;
 }
 
@@ -211,7 +220,9 @@ void save_host_run(const fs::path& folder, const HostRun& host) {
                         {"damaged_packets", figures->damaged_packets},
                         {"more", figures->more},
                         {"problems", figures->problems},
+                        {"shortfalls", figures->shortfalls},
                         {"started_unconverged", figures->started_unconverged}};
+    for (const Spell& spell : figures->starved) saved["figures"]["starved_ns"].push_back(spell_json(spell));
     for (const Death& death : figures->deaths) {
       saved["figures"]["deaths"].push_back({{"router", death.router},
                                             {"how", death.how},
@@ -249,6 +260,7 @@ SavedRun::SavedRun(const std::vector<fs::path>& folders) : contents_(std::make_u
     if (fs::exists(folder / kHostFile)) contents_->run.hosts.push_back(contents_->logs.load(folder));
   }
   refuse_repeated_hosts(contents_->run.hosts);
+  set_starved_hosts_apart(contents_->run);
 }
 
 SavedRun::~SavedRun() = default;

@@ -29,7 +29,9 @@ bool share_no_risk(const Topology& topology, const LinkPath& a, const LinkPath& 
 void SpreadingJudge::see(const Packet& packet, PathBook& paths) {
   if (packet.journey.hops.empty()) return;
   const std::optional<std::size_t> window = evidence_.timeline.window_at(packet.sent);
-  if (!window || !duties_[*window] || !duties_[*window]->binds(packet.pair())) return;
+  if (!window || !duties_[*window] || !duties_[*window]->binds(packet.pair()) ||
+      evidence_.timeline.reach_at(packet.sent).starves(packet.pair()))
+    return;
   const QuietWindow& quiet = evidence_.timeline.windows()[*window];
   Use& use = uses_[{*window, packet.plan.destination}];
   for (const Hop& hop : packet.journey.hops)

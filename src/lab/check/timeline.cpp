@@ -23,7 +23,7 @@ double owed_delivery(const Impairment& impairment, Duration delay) {
 
 RouterTruth router_truth(const NetworkState& state, RouterIndex router) {
   const RouterState& now = state.router(router);
-  return {now.run == RunState::kRunning, now.mode, now.run == RunState::kPaused};
+  return {now.run == RunState::kRunning, now.mode, now.run == RunState::kPaused, now.stolen > 0};
 }
 
 LinkTruth link_truth(const Topology& topology, const NetworkState& state, LinkIndex index) {
@@ -43,6 +43,7 @@ LinkTruth link_truth(const Topology& topology, const NetworkState& state, LinkIn
   for (const unsigned side : {0U, 1U}) {
     const RouterState& router = state.router(router_at(topology, {index, side}));
     truth.failed |= router.run != RunState::kRunning;
+    truth.impaired |= router.stolen > 0;
     truth.drained[side] = link.drained || router.drained || std::ranges::max(link.cost) == kMaxLinkCost;
   }
   return truth;
@@ -115,6 +116,8 @@ std::vector<LinkIndex> Timeline::note_event(NetworkState& state, const Event& ev
     touched.assign(own.begin(), own.end());
     note(routers_[*event.router], event.at, router_truth(state, *event.router));
   }
+  for (const RouterIndex router : event.routers)
+    note(routers_[router], event.at, router_truth(state, router));
   for (const LinkIndex link : touched) note(links_[link], event.at, link_truth(topology_, state, link));
   return touched;
 }
@@ -123,9 +126,10 @@ Reach Timeline::present_reach() const {
   const Snapshot now = snapshot_at(Duration::max());
   const auto any = std::make_shared<const Groups>(connected_groups(now, Usable::kNotFailed));
   if (std::none_of(now.links.begin(), now.links.end(), [](const LinkTruth& link) { return link.impaired; })) {
-    return {any, any};
+    return {any, any, any};
   }
-  return {any, std::make_shared<const Groups>(connected_groups(now, Usable::kHealthy))};
+  return {any, std::make_shared<const Groups>(connected_groups(now, Usable::kHealthy)),
+          std::make_shared<const Groups>(connected_groups(now, Usable::kFed))};
 }
 
 void Timeline::find_windows(Duration duration) {

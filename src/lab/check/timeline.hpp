@@ -41,6 +41,7 @@ struct RouterTruth {
   bool running = true;
   Mode mode{};
   bool paused = false;
+  bool starved = false;  // Its links count as impaired.
 
   bool operator==(const RouterTruth&) const = default;
 };
@@ -68,6 +69,10 @@ class Groups {
 struct Reach {
   std::shared_ptr<const Groups> any;      // Over links that have not failed.
   std::shared_ptr<const Groups> healthy;  // Over those that are not impaired either.
+  std::shared_ptr<const Groups> fed;      // Over those that have not failed, and have no starved end.
+
+  // Every way between them has a starved router on it, or at an end.
+  bool starves(RouterPair pair) const { return fed != any && any->joins(pair) && !fed->joins(pair); }
 };
 
 struct Change {

@@ -1,6 +1,7 @@
 #include "lab/runner/fleet.hpp"
 
 #include <fmt/core.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <csignal>
@@ -14,6 +15,23 @@ namespace plantain {
 namespace {
 
 namespace fs = std::filesystem;
+
+// About as long as a hypervisor or a CPU quota keeps a core away.
+constexpr Duration kTheftPeriod = 50ms;
+
+// To `count` of the lab's own cores, from the `first` on. 0 gives it all.
+void confine(pid_t process, unsigned first, unsigned count) {
+  cpu_set_t usable;
+  checked(sched_getaffinity(0, sizeof usable, &usable), "cannot list the cores");
+  const unsigned all = CPU_COUNT(&usable);
+  for (unsigned core = 0, nth = 0; count > 0 && core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &usable) && (nth++ + all - first % all) % all >= count) CPU_CLR(core, &usable);
+  }
+  std::error_code gone;
+  for (fs::directory_iterator thread(fmt::format("/proc/{}/task", process), gone), end; thread != end;
+       thread.increment(gone))
+    sched_setaffinity(std::stoi(thread->path().filename()), sizeof usable, &usable);
+}
 
 fs::path find_daemon() {
   fs::path daemon = fs::read_symlink("/proc/self/exe").parent_path() / "plantaind-lab";
@@ -107,6 +125,7 @@ void Fleet::connect(LinkMeter& meter) const {
 void Fleet::launch(RouterIndex router) {
   members_.at(router).asked_endings.clear();
   members_.at(router).seen_alive = now();
+  members_.at(router).cores = {};
   members_.at(router).process =
       ChildProcess::execute({daemon_, file(router, ".toml")}, file(router, ".log"),
                             options_.nice_by.empty() ? 0 : options_.nice_by[router]);
@@ -134,13 +153,24 @@ bool Fleet::concerns(const Event& event) const {
          placement_.is_local(router_at(scenario_.topology, event.link->far()));
 }
 
+Effects Fleet::apply(const Event& event) {
+  if (event.kind == EventKind::kStarve && !thief_.joinable())
+    thief_ = std::jthread([this](const std::stop_token& stop) { steal_cpu(stop); });
+  return state_.apply(event);
+}
+
+void Fleet::skip(const Event& event) {
+  const std::scoped_lock lock(mutex_);
+  apply(event);
+}
+
 void Fleet::play(const Event& event) {
   const std::scoped_lock lock(mutex_);
   const auto tell = [&](RouterIndex router, int number) {
     if (placement_.is_local(router)) members_.at(router).process.signal(number);
   };
   const bool had_carrier = !event.link || state_.conditions(*event.link).carrier;
-  const Effects effects = state_.apply(event);
+  const Effects effects = apply(event);
   for (const LinkIndex link : effects.links) {
     for (const unsigned side : {0U, 1U}) write_conditions({link, side});
   }
@@ -197,6 +227,28 @@ void Fleet::stall(RouterIndex router, Instant until) {
     const std::scoped_lock lock(mutex_);
     resume_if_due(router);
   }));
+}
+
+void Fleet::steal_cpu(const std::stop_token& stop) {
+  for (Instant period = now(); !stop.stop_requested(); period = std::max(period + kTheftPeriod, now())) {
+    std::this_thread::sleep_until(period);
+    std::map<Instant, std::vector<RouterIndex>> stopped_until;
+    std::unique_lock lock(mutex_);
+    for (auto& [router, member] : members_) {
+      const RouterState& state = state_.router(router);
+      if (std::exchange(member.cores, state.cores) != state.cores)
+        confine(member.process.pid(), state.cores.first, state.cores.second);
+      if (state.stolen == 0) continue;
+      member.process.signal(SIGSTOP);
+      stopped_until[period + std::chrono::round<Duration>(kTheftPeriod * state.stolen)].push_back(router);
+    }
+    for (const auto& [until, routers] : stopped_until) {
+      lock.unlock();
+      std::this_thread::sleep_until(until);
+      lock.lock();
+      for (const RouterIndex router : routers) resume_if_due(router);
+    }
+  }
 }
 
 void Fleet::resume_if_due(RouterIndex router) {

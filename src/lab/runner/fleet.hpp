@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 #include <set>
+#include <thread>
 
 #include "daemon/config/router_config.hpp"
 #include "lab/check/run.hpp"
@@ -40,7 +41,7 @@ class Fleet {
   ~Fleet();
 
   // Takes note of an event from before start().
-  void skip(const Event& event) { state_.apply(event); }
+  void skip(const Event& event);
   enum class Start : bool { kFirst, kAgain };
   void start(Start start, const Interruption& interruption);
   // Copies the state folders, for restarts with an "old" disk.
@@ -68,13 +69,16 @@ class Fleet {
     bool restarted = false;
     Instant stalled_until{};
     Instant seen_alive{};
-    std::set<std::string> asked_endings;  // Of this process, as ChildProcess::reap() words them.
+    std::pair<unsigned, unsigned> cores{};  // That its process has been confined to.
+    std::set<std::string> asked_endings;    // Of this process, as ChildProcess::reap() words them.
   };
 
   void write_config(RouterIndex router) const;
   // Null unless its sender is on this host.
   EmulatedLink* link_from(LinkEnd end) const;
   void write_conditions(LinkEnd end);
+  Effects apply(const Event& event);
+  void steal_cpu(const std::stop_token& stop);
   void stall(RouterIndex router, Instant until);
   void resume_if_due(RouterIndex router);
   void look_for_death(RouterIndex router);
@@ -92,6 +96,7 @@ class Fleet {
   std::vector<Death> failures_;  // Their times are from the clock's own zero.
   // Each ends one stall on time, whatever the main thread is doing.
   std::vector<std::future<void>> stall_ends_;
+  std::jthread thief_;  // From the first starve on.
 };
 
 }  // namespace plantain

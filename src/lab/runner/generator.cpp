@@ -113,7 +113,7 @@ class Generator {
   }
 
   void report_skip() {
-    if (skip_.to > 0s) job_.tally.note_skip(std::exchange(skip_, {}));
+    if (skip_.to > 0s) job_.tally.skips.note(std::exchange(skip_, {}));
   }
 
   void add_packet(const Source& source, const Cursor& cursor, Duration time) {
@@ -141,7 +141,7 @@ class Generator {
   Bytes bundle_ = Bytes(kLargestBundle);
   std::size_t used_ = 0;
   std::uint64_t sent_ = 0;
-  Standstill skip_;
+  Spell skip_;
   Duration shortest_sleep_if_full_ = job_.scenario.capacity ? kShortestGeneratorSleep : 1ms;
 };
 

@@ -8,11 +8,13 @@
 #include <sstream>
 
 #include "common/base/file_descriptor.hpp"
+#include "lab/check/starved_hosts.hpp"
 
 namespace plantain {
 namespace {
 
 constexpr double kSaturated = 0.95;
+constexpr double kStarved = 0.5;
 constexpr double kFull = 0.9;
 constexpr double kRoomy = 0.7;
 // The columns of /proc/stat. Those after these are already counted in the first two.
@@ -50,11 +52,20 @@ void HostLoad::note(const CpuTimes& times, Instant now) {
     const double busy = 1 - (times.idle - before.idle) / total;
     busiest_ = std::max(busiest_, busy);
     is_full_ = busy >= (is_full_ ? kRoomy : kFull);
-    most_stolen_ = std::max(most_stolen_, (times.stolen - before.stolen) / total);
+    const double stolen = (times.stolen - before.stolen) / total;
+    most_stolen_ = std::max(most_stolen_, stolen);
+    if (stolen >= kStarved) starved_.emplace_back(last_second_.front().first, now);
   }
 }
 
 bool HostLoad::was_saturated() const { return busiest_ >= kSaturated; }
+
+std::vector<Spell> HostLoad::starved(Instant zero) const {
+  std::vector<Spell> spells;
+  spells.reserve(starved_.size());
+  for (const auto& [from, to] : starved_) spells.push_back({from - zero, to - zero});
+  return joined_spells(std::move(spells), 0s);
+}
 
 void HostLoad::add_figures(HostFigures& figures) const {
   figures.more.insert(figures.more.end(), {{"host_busy_share_max", busiest_},

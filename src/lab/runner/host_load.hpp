@@ -25,6 +25,8 @@ class HostLoad {
   bool was_saturated() const;
   // From a second that was nearly saturated until one that left plenty.
   bool is_full() const { return is_full_; }
+  // The seconds in which a hypervisor took half of the CPU or more.
+  std::vector<Spell> starved(Instant zero) const;
   void add_figures(HostFigures& figures) const;
 
  private:
@@ -32,6 +34,7 @@ class HostLoad {
   double busiest_ = 0;  // Shares of any one second.
   double most_stolen_ = 0;
   bool is_full_ = false;
+  std::vector<std::pair<Instant, Instant>> starved_;
 };
 
 }  // namespace plantain

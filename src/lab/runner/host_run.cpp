@@ -200,16 +200,30 @@ class HostSession {
                traffic_.tally().sent.load(), traffic_.tally().arrived.load());
   }
 
+  void note_starvation() {
+    const TrafficTally& tally = traffic_.tally();
+    figures_.starved = host_load_.starved(record_.zero);
+    const auto add = [&](const std::vector<Spell>& spells, const std::string& shortfall) {
+      figures_.starved.insert(figures_.starved.end(), spells.begin(), spells.end());
+      if (!spells.empty()) figures_.shortfalls.push_back(shortfall);
+    };
+    const Spell whole_run{0s, scenario_.duration};
+    std::vector<Spell> skips = tally.skips.all(whole_run);
+    // A host that is frozen from outside freezes its customers too. That is a fault to judge, not the lab's.
+    std::erase_if(skips, [&](const Spell& skip) {
+      return stalls_explain(skip, stalls_, options_.fitting.longest_lag);
+    });
+    add(skips, fmt::format("the generators fell {} ms behind and skipped {} packets; lower the load",
+                           tally.longest_lag.load() / 1ms, tally.skipped.load()));
+    add(tally.overflows.all(whole_run),
+        fmt::format("the sinks fell behind and dropped {} datagrams", tally.sink_overflows.load()));
+  }
+
   void finish() {
     collect_failures();
     for (std::string& problem : traffic_.finish()) figures_.problems.push_back(std::move(problem));
     const TrafficTally& tally = traffic_.tally();
-    // A host that is frozen from outside freezes its customers too. That is a fault to judge, not the lab's.
-    if (tally.skipped > 0 && !stalls_explain(tally, stalls_, options_.fitting.longest_lag)) {
-      figures_.problems.push_back(
-          fmt::format("the generators fell {} ms behind and skipped {} packets; lower the load",
-                      tally.longest_lag.load() / 1ms, tally.skipped.load()));
-    }
+    note_starvation();
     figures_.damaged_packets = tally.damaged;
     figures_.more.insert(figures_.more.end(), {{"generator_lag_ms_max", to_seconds(tally.longest_lag) * 1e3},
                                                {"packets_skipped", static_cast<double>(tally.skipped)},
@@ -240,7 +254,7 @@ class HostSession {
   Duration next_progress_ = kProgressInterval;
   Duration latest_event_{};
   Duration longest_stall_{};
-  std::vector<Standstill> stalls_;
+  std::vector<Spell> stalls_;
 };
 
 }  // namespace

@@ -12,6 +12,7 @@ namespace plantain {
 namespace {
 
 constexpr Duration kLongestSinkSleep = 20ms;
+constexpr Duration kBetweenOverflowChecks = 500ms;
 constexpr double kKernelBytesPerDatagram = 768;
 
 // Reading a socket costs more than checking a packet. So a sink sleeps for as long as one socket could hold
@@ -34,6 +35,13 @@ void run_sink(const TrafficJob& job) {
   const Instant zero = job.await_zero();
   const Instant end = zero + job.scenario.duration + kLongestTransit;
   std::this_thread::sleep_until(zero);
+  std::uint64_t overflows = 0;
+  Instant checked_at = zero;
+  const auto look_for_overflows = [&] {
+    const std::uint64_t before = std::exchange(overflows, sockets.overflows());
+    const Instant since = std::exchange(checked_at, now());
+    if (overflows > before) job.tally.overflows.note({since - zero, checked_at - zero});
+  };
   for (Instant round = now(); round < end; round = now()) {
     std::uint64_t arrived = 0;
     sockets.drain([&](ByteView bytes, RouterIndex router, Instant read) {
@@ -46,9 +54,11 @@ void run_sink(const TrafficJob& job) {
       }
     });
     job.tally.arrived += arrived;
+    if (round >= checked_at + kBetweenOverflowChecks) look_for_overflows();
     std::this_thread::sleep_until(round + interval);
   }
-  job.tally.sink_overflows += sockets.overflows();
+  look_for_overflows();
+  job.tally.sink_overflows += overflows;
 }
 
 }  // namespace plantain

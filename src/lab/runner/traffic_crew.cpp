@@ -1,6 +1,5 @@
 #include "lab/runner/traffic_crew.hpp"
 
-#include <fmt/core.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -86,10 +85,6 @@ std::vector<std::string> TrafficCrew::finish() {
   for (ChildProcess& process : processes_) {
     const std::string ending = process.reap(ChildProcess::Wait::kYes).value_or("");
     if (!ending.empty()) problems.push_back("a traffic process " + ending);
-  }
-  if (tally_->sink_overflows > 0) {
-    problems.push_back(
-        fmt::format("the sinks fell behind and dropped {} datagrams", tally_->sink_overflows.load()));
   }
   return problems;
 }

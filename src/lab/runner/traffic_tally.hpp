@@ -1,20 +1,30 @@
 // What the lab shares with its generator and sink processes, in memory that all of them map.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
 #include <span>
 
-#include "common/base/time.hpp"
+#include "lab/check/run.hpp"
 
 namespace plantain {
 
-// From time 0.
-struct Standstill {
-  Duration from{};
-  Duration to{};
+// Any process may note a spell. They are read once all have ended.
+class SpellLog {
+ public:
+  void note(Spell spell) {
+    if (const std::size_t place = count_++; place < spells_.size()) spells_[place] = spell;
+  }
+  // If there were too many to keep, `whole_run` stands for them.
+  std::vector<Spell> all(Spell whole_run) const {
+    if (count_ > spells_.size()) return {whole_run};
+    return {spells_.begin(), spells_.begin() + count_};
+  }
+
+ private:
+  std::array<Spell, 4096> spells_;
+  std::atomic<std::size_t> count_;
 };
 
 struct TrafficTally {
@@ -28,25 +38,15 @@ struct TrafficTally {
   std::atomic<std::uint64_t> damaged;
   std::atomic<std::uint64_t> sink_overflows;
 
-  // When generators skipped packets. To be read once they have ended.
-  std::array<Standstill, 4096> skips;
-  std::atomic<std::size_t> skip_count;  // May be more than are kept.
-
-  void note_skip(Standstill skip) {
-    if (const std::size_t place = skip_count++; place < skips.size()) skips[place] = skip;
-  }
+  SpellLog skips;
+  SpellLog overflows;
 };
 
-// Whether no generator would have been over `longest_lag` late, had the host not stood still at that time.
-inline bool stalls_explain(const TrafficTally& tally, std::span<const Standstill> stalls,
-                           Duration longest_lag) {
-  if (tally.skip_count > tally.skips.size()) return false;
-  return std::ranges::all_of(std::span(tally.skips).first(tally.skip_count), [&](const Standstill& skip) {
-    Duration own_lag = skip.to - skip.from;
-    for (const Standstill& stall : stalls)
-      own_lag -= std::max(Duration{}, std::min(skip.to, stall.to) - std::max(skip.from, stall.from));
-    return own_lag <= longest_lag;
-  });
+// Whether the generator would not have been over `longest_lag` late, had the host not stood still then.
+inline bool stalls_explain(const Spell& skip, std::span<const Spell> stalls, Duration longest_lag) {
+  Duration own_lag = skip.to - skip.from;
+  for (const Spell& stall : stalls) own_lag -= skip.overlap(stall);
+  return own_lag <= longest_lag;
 }
 
 }  // namespace plantain

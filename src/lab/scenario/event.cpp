@@ -7,8 +7,8 @@ namespace plantain {
 
 std::string_view to_string(EventKind kind) {
   static constexpr std::array<std::string_view, kEventKindCount> kNames = {
-      "link_down", "link_cut", "link_up",   "cost", "impair", "crash",    "restart", "drain", "undrain",
-      "pause",     "resume",   "partition", "heal", "stop",   "overload", "stall",   "shrink"};
+      "link_down", "link_cut", "link_up",   "cost", "impair", "crash",    "restart", "drain",  "undrain",
+      "pause",     "resume",   "partition", "heal", "stop",   "overload", "stall",   "starve", "shrink"};
   return kNames[raw(kind)];
 }
 

@@ -29,9 +29,10 @@ enum class EventKind : std::uint8_t {
   kStop,      // SIGTERM: the router drains, then exits.
   kOverload,  // The bulk traffic runs at `factor` times its rate, until an overload with factor 1.
   kStall,
+  kStarve,  // The routers lose the share `stolen` of their CPU, until a starve that takes none.
   kShrink,  // A step of the capacities towards their value. It follows from [capacity], and has no `do`.
 };
-inline constexpr std::size_t kEventKindCount = 17;
+inline constexpr std::size_t kEventKindCount = 18;
 
 inline constexpr Duration kLongestScenarioStall = 200ms;
 
@@ -73,12 +74,15 @@ struct Event {
   std::chrono::seconds clock_offset{};
   std::optional<Mode> mode;
 
-  std::vector<RouterIndex> routers;  // partition
+  std::vector<RouterIndex> routers;  // partition, starve
   double factor = 1;                 // overload
   double load = 0;                   // shrink: from now on, as CapacitySettings::load.
 
   Duration stall{};      // How long it lasts.
   float stall_loss = 0;  // Of the datagrams that routers send to it meanwhile.
+
+  double stolen = 0;
+  unsigned cores = 0;  // starve: all that its routers on one host may use. 0: the host's.
 
   Duration doubt{};  // Made from outside the lab, it may have taken effect this much after `at`.
 

@@ -10,6 +10,8 @@ namespace {
 constexpr std::int64_t kLargestClockOffsetSeconds = 9'000'000'000;
 constexpr double kLargestOverload = 10'000;
 constexpr std::int64_t kLongestBurst = 1'000'000;
+constexpr double kMostStolen = 0.99;
+constexpr std::int64_t kMostSharedCores = 1024;
 constexpr double kLeastRateMbps = 0.001;
 constexpr double kMostRateMbps = 1e9;
 
@@ -55,6 +57,8 @@ std::vector<std::string_view> keys_of(EventKind kind) {
       return {"at", "do", "router", "link"};
     case EventKind::kPartition:
       return {"at", "do", "routers"};
+    case EventKind::kStarve:
+      return {"at", "do", "routers", "share", "cores"};
     case EventKind::kHeal:
       return {"at", "do"};
     case EventKind::kOverload:
@@ -95,6 +99,8 @@ void read_details(const TomlTable& table, Event& event) {
   if (event.kind == EventKind::kCost) event.cost = table.required("cost").integer(1, kMaxLinkCost);
   if (const auto back = table.optional("cost_back")) event.cost_back = back->integer(1, kMaxLinkCost);
   if (event.kind == EventKind::kOverload) event.factor = table.required("factor").number(1, kLargestOverload);
+  if (event.kind == EventKind::kStarve) event.stolen = table.required("share").number(0, kMostStolen);
+  event.cores = table.integer_or("cores", 0, 1, kMostSharedCores);
 
   const auto share = [&](std::string_view key) { return static_cast<float>(table.number_or(key, 0, 0, 1)); };
   if (event.kind == EventKind::kStall) {

@@ -41,6 +41,7 @@ Effects NetworkState::apply(const Event& event) {
   if (event.router) return apply_to_router(event, *event.router);
   if (event.kind == EventKind::kPartition) return partition(event.routers);
   if (event.kind == EventKind::kHeal) return heal();
+  if (event.kind == EventKind::kStarve) return starve(event);
   return {};
 }
 
@@ -118,6 +119,20 @@ Effects NetworkState::heal() {
   for (LinkIndex index = 0; index < links_.size(); ++index) {
     if (std::exchange(links_[index].partitioned, false)) effects.links.push_back(index);
   }
+  return effects;
+}
+
+Effects NetworkState::starve(const Event& event) {
+  const std::pair cores(next_core_, event.stolen > 0 ? event.cores : 0);
+  next_core_ += cores.second;
+  Effects effects;
+  for (const RouterIndex router : event.routers) {
+    routers_[router].stolen = event.stolen;
+    routers_[router].cores = cores;
+    std::ranges::copy(scenario_->topology.links_of(router), std::back_inserter(effects.links));
+  }
+  std::ranges::sort(effects.links);
+  effects.links.erase(std::unique(effects.links.begin(), effects.links.end()), effects.links.end());
   return effects;
 }
 

@@ -20,6 +20,8 @@ struct RouterState {
   Mode mode{};
   bool drained = false;
   std::chrono::seconds clock_offset{};
+  double stolen = 0;
+  std::pair<unsigned, unsigned> cores;  // While it is starved: the first that it may use, and how many.
 };
 
 struct LinkSituation {
@@ -58,6 +60,7 @@ class NetworkState {
   Effects apply_to_router(const Event& event, RouterIndex index);
   Effects partition(const std::vector<RouterIndex>& side);
   Effects heal();
+  Effects starve(const Event& event);
   Effects shrink(double load);
 
   const Scenario* scenario_;
@@ -65,6 +68,7 @@ class NetworkState {
   std::vector<LinkSituation> links_;
   std::vector<double> full_load_mbps_;  // By link: its capacity at a load of 1.
   double load_ = 1;
+  unsigned next_core_ = 0;
 };
 
 }  // namespace plantain

@@ -31,7 +31,8 @@ std::string list_of(const std::vector<RouterPair>& pairs, const Topology& topolo
 
 std::string target_of(const Event& event, const Topology& topology) {
   if (event.router) return ", router = " + name_of(*event.router, topology);
-  if (event.kind == EventKind::kPartition) return ", routers = " + list_of(event.routers, topology);
+  if (event.kind == EventKind::kPartition || event.kind == EventKind::kStarve)
+    return ", routers = " + list_of(event.routers, topology);
   if (!event.link) return "";
   const std::size_t nth = topology.ordinal_of(event.link->link);
   return fmt::format(", link = [{}, {}{}]", name_of(router_at(topology, *event.link), topology),
@@ -62,6 +63,8 @@ std::string details_of(const Event& event) {
   add_if(event.clock_offset != 0s, "clock_offset_s", event.clock_offset.count());
   add_if(event.mode.has_value(), "mode", toml_string(event.mode == Mode::kLegacy ? "legacy" : "multipath"));
   add_if(event.kind == EventKind::kOverload, "factor", event.factor);
+  add_if(event.kind == EventKind::kStarve, "share", event.stolen);
+  add_if(event.cores > 0, "cores", event.cores);
   return text;
 }
 

@@ -18,9 +18,11 @@ ExitCode check_folders(const Arguments& arguments) {
   SavedRun saved({arguments.folders.begin(), arguments.folders.end()});
   const Topology& topology = saved.run().scenario.topology;
   if (!arguments.faults.empty()) {
-    saved.run().outside_events = load_outside_faults(arguments.faults, topology, [&](std::size_t hosts) {
+    const auto assign_hosts = [&](std::size_t hosts) {
       return load_assignment(arguments.folders, topology, hosts);
-    });
+    };
+    std::ranges::move(load_outside_faults(arguments.faults, topology, assign_hosts),
+                      std::back_inserter(saved.run().outside_events));
   }
   return arguments.report.conclude(saved.run());
 }

@@ -49,7 +49,7 @@ std::string as_toml(const EventArguments& event) {
   std::vector<std::string> names;
   names.reserve(event.targets.size());
   for (const std::string& name : event.targets) names.push_back(toml_string(name));
-  if (event.kind == "partition") {
+  if (event.kind == "partition" || event.kind == "starve") {
     parts.push_back(fmt::format("routers = [{}]", fmt::join(names, ", ")));
   } else if (names.size() == 1) {
     parts.push_back("router = " + names[0]);

@@ -36,6 +36,8 @@ struct SimOptions {
 ExitCode run_scenario(const SimOptions& options) {
   Scenario scenario = load_scenario_with_notices(options.scenario, options.seed);
   scenario.fast_reroute |= options.fast_reroute;
+  if (std::ranges::count(scenario.events, EventKind::kStarve, &Event::kind) > 0)
+    throw InputError("only `plantain lab` plays starve, since the simulator's routers need no CPU");
   if (options.thin > 1) require_rates_to_follow_traffic(scenario, "--thin");
   thin_traffic(scenario.traffic, options.thin);
   options.report.check_files(scenario.files);

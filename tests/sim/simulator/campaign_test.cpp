@@ -102,6 +102,7 @@ TEST(RandomScenario, CoversEveryKindOfEventAndTheHardShapes) {
     }
   }
   kinds.insert(EventKind::kShrink);  // Only scenario files have capacities.
+  kinds.insert(EventKind::kStarve);  // Only real routers need CPU.
   EXPECT_EQ(kinds.size(), kEventKindCount);
   EXPECT_GT(most.parallel_links, 0);
   EXPECT_GT(most.bridges, 0);
