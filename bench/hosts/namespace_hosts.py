@@ -1,5 +1,6 @@
 """Network namespaces on one bridge that stand in for a lab's hosts. Needs root."""
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -27,6 +28,7 @@ class Hosts:
         self.labs: dict[int, subprocess.Popen[bytes]] = {}
         self.scenario = Path()
         self.zero = 0.0
+        self.options: list[str | Path] = []
 
     def build(self) -> None:
         (self.folder / "hosts").write_text("\n".join(self.addresses))
@@ -55,11 +57,28 @@ class Hosts:
         for name in (self.switch, *self.names):
             subprocess.run(["ip", "netns", "delete", name])
 
-    def start_all(self, scenario: Path, lead_seconds: float) -> None:
+    def start_all(self, scenario: Path, lead_seconds: float | None = None) -> None:
+        """Given no lead, the hosts choose time 0, and host 0 gathers their traces and writes report.json."""
         self.scenario = scenario
-        self.zero = time.time() + lead_seconds
+        if lead_seconds:
+            self.zero = time.time() + lead_seconds
+            self.options += ["--start", str(self.zero)]
+        else:
+            self.options += ["--report", self.folder / "report.json"]
         for index in range(len(self.names)):
             self.start(index)
+        while not self.zero:
+            if self.labs[0].poll() is not None:
+                raise RuntimeError(self.output(0))
+            chosen = re.search(r"Time 0 is at ([0-9.]+) ", self.output(0))
+            self.zero = float(chosen[1]) if chosen else 0
+            time.sleep(0.1)
+
+    def output(self, index: int) -> str:
+        return (self.folder / f"host-{index}.txt").read_text()
+
+    def out(self, index: int) -> Path:
+        return (self.folder if "--start" in self.options else self.disk(index)) / "out"
 
     def disk(self, index: int) -> Path:
         return self.folder / "disks" / str(index)
@@ -70,21 +89,30 @@ class Hosts:
             self.labs[index] = subprocess.Popen([
                 "ip", "netns", "exec", self.names[index], "unshare", "--time", f"--monotonic={clock_offset}",
                 self.plantain, "lab", "run", self.scenario, "--hosts", self.folder / "hosts",
-                "--host", str(index), "--keys", self.folder / "keys", "--start", str(self.zero),
-                "--out", self.folder / "out", "--state", self.disk(index)], stdout=output, stderr=output)
+                "--host", str(index), "--keys", self.folder / "keys", *self.options,
+                "--out", self.out(index), "--state", self.disk(index)], stdout=output, stderr=output)
 
     def cut_power(self, index: int) -> None:
         self.labs[index].kill()
         self.labs[index].wait()
 
     def erase(self, index: int) -> None:
-        for folder in (self.folder / "out" / f"host-{index}", self.disk(index)):
+        for folder in (self.out(index) / f"host-{index}", self.disk(index)):
             shutil.rmtree(folder)
 
     def freeze(self, index: int, frozen: bool) -> None:
         lab = self.labs[index].pid
         for pid in [lab, *map(int, Path(f"/proc/{lab}/task/{lab}/children").read_text().split())]:
             os.kill(pid, signal.SIGSTOP if frozen else signal.SIGCONT)
+
+    def filter(self, rules: str) -> None:
+        table = f"table bridge faults {{ chain cut {{ type filter hook forward priority 0; {rules} }}; }}"
+        subprocess.run(["ip", "netns", "exec", self.switch, "nft", f"flush ruleset; {table}"], check=True)
+
+    def partition(self, side: list[int], one_way: bool = False) -> None:
+        inside = "{ " + ", ".join(self.addresses[index] for index in side) + " }"
+        self.filter(f"ip saddr {inside} ip daddr != {inside} drop;"
+                    + ("" if one_way else f"ip daddr {inside} ip saddr != {inside} drop;"))
 
     def elapsed(self) -> float:
         return time.time() - self.zero

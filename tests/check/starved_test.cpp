@@ -38,7 +38,7 @@ class Starved : public testing::Test, public ScriptedRun {
 };
 
 TEST_F(Starved, PacketsToAStarvedHostAreCountedApartAndTheRestAreJudged) {
-  EXPECT_EQ(check_with({}, {}).verdict(), Verdict::kBroken);
+  EXPECT_GT(check_with({}, {})[Promise::kRecovery].violations, 0);
   const Report report = check_with({1}, {{1s, 5s}});
   EXPECT_EQ(report.verdict(), Verdict::kHeld) << summary_text(report);
   EXPECT_EQ(report.packets.starved_ends, 800);
@@ -52,17 +52,17 @@ TEST_F(Starved, TrafficWithAnotherWayGetsTwoSecondsToLeave) {
   lost_to_d = {1s, 2900ms};
   EXPECT_EQ(check_with({1}, {{1s, 5s}}).verdict(), Verdict::kHeld);
   lost_to_d = {4s, 4020ms};
-  EXPECT_EQ(check_with({1}, {{1s, 5s}}).verdict(), Verdict::kBroken);
+  EXPECT_GT(check_with({1}, {{1s, 5s}})[Promise::kRecovery].violations, 0);
 }
 
 TEST_F(Starved, AHostThatStarvesOnAndOffExcusesNoMoreThanOneThatStarvesThroughout) {
   lost_to_d = {4s, 4020ms};
-  EXPECT_EQ(check_with({1}, {{1s, 2s}, {2500ms, 3s}, {3900ms, 5s}}).verdict(), Verdict::kBroken);
+  EXPECT_GT(check_with({1}, {{1s, 2s}, {2500ms, 3s}, {3900ms, 5s}})[Promise::kRecovery].violations, 0);
 }
 
 TEST_F(Starved, AHostIsJudgedAgainTwoSecondsAfterItHasCpu) {
   lost_to_b = {1s, 7100ms};
-  EXPECT_EQ(check_with({1}, {{1s, 5s}}).verdict(), Verdict::kBroken);
+  EXPECT_GT(check_with({1}, {{1s, 5s}})[Promise::kRecovery].violations, 0);
 }
 
 TEST_F(Starved, PairsWithNoOtherWayAreCountedByThemselves) {
@@ -77,6 +77,7 @@ TEST_F(Starved, PairsWithNoOtherWayAreCountedByThemselves) {
 }
 
 TEST_F(Starved, ALabThatIsShortOfCpuInManyPlacesIsNotJudged) {
+  lost_to_b = {1s, 3s};
   const Report report = check_with({1, 2}, {{1s, 5s}});
   EXPECT_EQ(report.verdict(), Verdict::kNotJudged);
   EXPECT_EQ(report.packets.starved_ends, 0);

@@ -49,11 +49,19 @@ TEST(HostList, ReadsCores) {
   EXPECT_EQ(load_hosts(folder.write("hosts", "192.0.2.1 cores=2\r\n192.0.2.2\tcores=8\r\n")).at(1).cores, 8);
 }
 
+TEST(HostList, TakesNames) {
+  const ScratchFolder folder;
+  const auto hosts = load_hosts(folder.write("hosts", "localhost\nlocalhost:8000"));
+  EXPECT_EQ(to_string(hosts.at(0).first), "127.0.0.1:7000");
+  EXPECT_EQ(to_string(hosts.at(1).first), "127.0.0.1:8000");
+}
+
 TEST(HostList, NamesTheLineOfAMistake) {
   const ScratchFolder folder;
-  for (const char* text : {"192.0.2.1\nalpha\n", "192.0.2.1\n192.0.2.1\n", "\n192.0.2.1 192.0.2.2",
-                           "\n192.0.2.1 cores=0", "\n192.0.2.1 cores=2x", "\n192.0.2.1 mbit=0",
-                           "\n192.0.2.1 cores=2 cores=2", "192.0.2.1 cores=2\n192.0.2.2"}) {
+  for (const char* text :
+       {"192.0.2.1\nalpha/1\n", "192.0.2.1\n192.0.2\n", "192.0.2.1\nlocalhost\n", "\nlocalhost:x",
+        "192.0.2.1\n192.0.2.1\n", "\n192.0.2.1 192.0.2.2", "\n192.0.2.1 cores=0", "\n192.0.2.1 cores=2x",
+        "\n192.0.2.1 mbit=0", "\n192.0.2.1 cores=2 cores=2", "192.0.2.1 cores=2\n192.0.2.2"}) {
     EXPECT_THAT(refusal_of([&] { load_hosts(folder.write("hosts", text)); }), testing::HasSubstr("hosts:2"));
   }
 }

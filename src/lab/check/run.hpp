@@ -38,6 +38,18 @@ struct Spell {
   auto operator<=>(const Spell&) const = default;
 };
 
+// A lab sends a pulse this often to those of the hosts that its routers have links to.
+inline constexpr Duration kLabPulseInterval = 25ms;
+// Anything shorter is a stall or a lossy underlay, and excuses nothing.
+inline constexpr Duration kShortestHostFault = 1s;
+
+// A lab heard the pulses of another, or sent its own, with no gap of kShortestHostFault.
+struct Contact {
+  std::size_t host = 0;
+  Duration life{};  // When that host's lab began to start its routers again, or 0.
+  Spell sent;       // By the sender's clock.
+};
+
 // What one host's lab measured by itself. The report adds these up, or takes the largest of a "max".
 struct HostFigures {
   std::optional<ControlCpu> control_cpu;  // None if the host's routers were never quiet.
@@ -52,6 +64,7 @@ struct HostFigures {
   std::vector<Spell> starved;  // It was short of CPU.
   // What its generators and sinks then failed to do. They are problems unless its routers can be set apart.
   std::vector<std::string> shortfalls;
+  std::vector<Contact> contacts;
 };
 
 // One run of the lab on one host. A host that is started again during a run has a second one.

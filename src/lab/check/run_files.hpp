@@ -12,9 +12,10 @@ inline constexpr const char* kTopologyFile = "topology.json";
 inline constexpr const char* kLogsFolder = "logs";
 inline constexpr const char* kPackedFile = "logs.packed";
 inline constexpr const char* kAssignmentFile = "placement.json";
+inline constexpr const char* kJudgedFile = "judged";
 
 // All but the logs.
-inline constexpr std::array kRunFiles{kRunFile,      kHostFile,   kScenarioFile,
-                                      kTopologyFile, kPackedFile, kAssignmentFile};
+inline constexpr std::array kRunFiles{kRunFile,    kHostFile,       kScenarioFile, kTopologyFile,
+                                      kPackedFile, kAssignmentFile, kJudgedFile};
 
 }  // namespace plantain

@@ -1,5 +1,6 @@
 #include "lab/check/run_folder.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <xxhash.h>
 
@@ -11,6 +12,7 @@
 #include "common/input/input_error.hpp"
 #include "common/input/json.hpp"
 #include "common/input/text_file.hpp"
+#include "lab/check/host_faults.hpp"
 #include "lab/check/packed_logs.hpp"
 #include "lab/check/run_files.hpp"
 #include "lab/check/starved_hosts.hpp"
@@ -82,6 +84,10 @@ HostRun host_from(const json& saved) {
   for (const json& spell : figures.value("starved_ns", json::array()))
     host.figures->starved.push_back(spell_from(spell));
   host.figures->shortfalls = figures.value("shortfalls", std::vector<std::string>{});
+  for (const json& contact : figures.value("contacts", json::array())) {
+    host.figures->contacts.push_back({contact.at("host"), Duration(contact.at("life_ns").get<std::int64_t>()),
+                                      spell_from(contact.at("sent_ns"))});
+  }
   return host;
 }
 
@@ -185,7 +191,30 @@ void refuse_repeated_hosts(std::vector<HostRun>& hosts) {
     throw InputError(fmt::format("the folders hold two separate runs of host {}", repeat->host));
 }
 
+void add_faults_that_labs_found(Run& run, const std::set<fs::path>& folders) {
+  const auto has_contacts = [](const HostRun& host) {
+    return host.figures && !host.figures->contacts.empty();
+  };
+  if (std::ranges::none_of(run.hosts, has_contacts)) return;
+  for (const fs::path& folder : folders) {
+    if (!fs::exists(folder / kAssignmentFile)) continue;
+    const auto host_of = read_json(folder / kAssignmentFile,
+                                   [](const json& saved) { return saved.get<std::vector<std::size_t>>(); });
+    if (host_of.size() != run.scenario.modes.size())
+      throw InputError(folder / kAssignmentFile, "it is of another topology");
+    return find_host_faults(run, host_of);
+  }
+}
+
 }  // namespace
+
+std::string scenario_digest(const Scenario& scenario) {
+  return digest_of(to_json(scenario.topology), to_toml(scenario, kTopologyFile));
+}
+
+bool holds_run_of(const fs::path& folder, const Scenario& scenario) {
+  return scenario_digest_in(folder) == scenario_digest(scenario);
+}
 
 void refuse_replacing(const fs::path& file) {
   if (fs::exists(fs::symlink_status(file)))
@@ -223,6 +252,10 @@ void save_host_run(const fs::path& folder, const HostRun& host) {
                         {"shortfalls", figures->shortfalls},
                         {"started_unconverged", figures->started_unconverged}};
     for (const Spell& spell : figures->starved) saved["figures"]["starved_ns"].push_back(spell_json(spell));
+    for (const Contact& contact : figures->contacts) {
+      saved["figures"]["contacts"].push_back(
+          {{"host", contact.host}, {"life_ns", contact.life / 1ns}, {"sent_ns", spell_json(contact.sent)}});
+    }
     for (const Death& death : figures->deaths) {
       saved["figures"]["deaths"].push_back({{"router", death.router},
                                             {"how", death.how},
@@ -242,7 +275,13 @@ void pack_run_folder(const fs::path& folder, const Scenario& scenario) {
   if (fs::exists(folder / kPackedFile) || !fs::exists(folder / kHostFile)) return;
   LogStore store;
   const Bytes packed = pack_logs(scenario, store.load(folder));
-  write_text_file(folder / kPackedFile, {reinterpret_cast<const char*>(packed.data()), packed.size()});
+  // A folder that has this file is whole, even after a power cut.
+  for (const char* name : kRunFiles) {
+    const FileDescriptor file(::open((folder / name).c_str(), O_RDONLY | O_CLOEXEC));
+    if (file) checked(::fsync(file.get()), "cannot store " + (folder / name).string());
+  }
+  write_text_file(folder / kPackedFile, {reinterpret_cast<const char*>(packed.data()), packed.size()},
+                  Readers::kEveryone, Outlasts::kPowerCut);
   fs::remove_all(folder / kLogsFolder);
 }
 
@@ -260,6 +299,7 @@ SavedRun::SavedRun(const std::vector<fs::path>& folders) : contents_(std::make_u
     if (fs::exists(folder / kHostFile)) contents_->run.hosts.push_back(contents_->logs.load(folder));
   }
   refuse_repeated_hosts(contents_->run.hosts);
+  add_faults_that_labs_found(contents_->run, found);
   set_starved_hosts_apart(contents_->run);
 }
 

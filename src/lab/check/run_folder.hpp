@@ -8,6 +8,9 @@
 
 namespace plantain {
 
+std::string scenario_digest(const Scenario& scenario);
+bool holds_run_of(const std::filesystem::path& folder, const Scenario& scenario);
+
 // For a name that a lab needs and has not made: throws InputError if something has it.
 void refuse_replacing(const std::filesystem::path& file);
 

@@ -9,7 +9,9 @@
 #include "lab/runner/bundles.hpp"
 #include "lab/runner/cold_start.hpp"
 #include "lab/runner/cost_survey.hpp"
+#include "lab/runner/host_group.hpp"
 #include "lab/runner/host_load.hpp"
+#include "lab/runner/lab_pulses.hpp"
 #include "lab/runner/router_folder.hpp"
 #include "lab/runner/traffic_crew.hpp"
 #include "lab/trace/router_trace.hpp"
@@ -76,7 +78,14 @@ class HostSession {
 
   HostFigures run() {
     record_.zero = kNever;
-    if (options_.shared) record_.zero = now() + (options_.shared->start - std::chrono::system_clock::now());
+    if (group_ != nullptr) {
+      record_.zero = group_->assemble(interruption_);
+      // The others will not wait for a lab that comes back just before time 0.
+      if (record_.zero != kNever) interruption_.sleep_until(record_.zero + 1ms);
+      if (record_.zero != kNever && elapsed() + kNotice >= scenario_.duration) return {};
+    } else if (options_.shared) {
+      record_.zero = now() + (options_.shared->start - std::chrono::system_clock::now());
+    }
     record_.zero < now() ? rejoin() : start_cold();
     traffic_.set_zero(record_.zero);
     save_host_run(options_.run_folder, record_);
@@ -106,9 +115,11 @@ class HostSession {
     fleet_.start(Fleet::Start::kFirst, interruption_);
     const ColdStart start =
         await_convergence(fleet_, scenario_.topology, interruption_,
-                          options_.shared ? record_.zero - kNotice : began + kLongestColdStart);
+                          record_.zero != kNever ? record_.zero - kNotice : began + kLongestColdStart);
     if (!options_.shared) start.require();
     fleet_.remember_disks();
+    if (group_ != nullptr) record_.zero = group_->agree_on_zero(interruption_);
+    start_pulses(0s);
     if (start.routed && start.converged) {
       fmt::print(stderr, "All routes after {:.2f} s, all paths after {:.2f} s\n",
                  to_seconds(*start.routed - began), to_seconds(*start.converged - began));
@@ -136,17 +147,26 @@ class HostSession {
   }
 
   void rejoin() {
-    record_.joined = elapsed() + kNotice;
-    if (record_.joined >= scenario_.duration)
+    const Duration life = elapsed();
+    if (group_ == nullptr && life + kNotice >= scenario_.duration)
       throw std::runtime_error("the run that began at the start time is over");
     fmt::print(stderr, "Joining the run at {:.1f} s with {} routers\n", to_seconds(elapsed()),
                record_.routers.size());
-    for (; next_event_ < scenario_.events.size() && scenario_.events[next_event_].at < elapsed();
-         ++next_event_) {
+    for (; next_event_ < scenario_.events.size() && scenario_.events[next_event_].at < life; ++next_event_) {
       fleet_.skip(scenario_.events[next_event_]);
     }
     fleet_.start(Fleet::Start::kAgain, interruption_);
+    start_pulses(life);
     record_.joined = elapsed() + kNotice;
+  }
+
+  void start_pulses(Duration life) {
+    if (group_ == nullptr) return;
+    pulses_.emplace(scenario_.topology, placement_, group_->seal(), LabPulse{record_.host, life},
+                    record_.zero);
+    if (life == 0s)
+      fmt::print(stderr, "Time 0 is at {:.3f} by this host's clock\n",
+                 to_seconds(std::chrono::system_clock::now().time_since_epoch() - elapsed()));
   }
 
   void play_events() {
@@ -224,6 +244,7 @@ class HostSession {
     for (std::string& problem : traffic_.finish()) figures_.problems.push_back(std::move(problem));
     const TrafficTally& tally = traffic_.tally();
     note_starvation();
+    if (pulses_) figures_.contacts = pulses_->finish();
     figures_.damaged_packets = tally.damaged;
     figures_.more.insert(figures_.more.end(), {{"generator_lag_ms_max", to_seconds(tally.longest_lag) * 1e3},
                                                {"packets_skipped", static_cast<double>(tally.skipped)},
@@ -237,6 +258,7 @@ class HostSession {
 
   const Scenario& scenario_;
   const HostOptions& options_;
+  HostGroup* group_ = options_.shared ? options_.shared->group : nullptr;
   Interruption interruption_;
   HostRun record_;
   Placement placement_;
@@ -245,6 +267,7 @@ class HostSession {
   Fleet fleet_;
   TraceLog played_;
   LinkMeter link_meter_;
+  std::optional<LabPulses> pulses_;
 
   HostFigures figures_;
   Usage idle_;

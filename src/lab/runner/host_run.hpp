@@ -12,13 +12,16 @@
 
 namespace plantain {
 
-// What every host of a lab on several machines is told. Nothing else passes between their labs.
+class HostGroup;
+
+// What every host of a lab on several machines is told.
 struct SharedRun {
   std::vector<LabHost> hosts;
   std::size_t own_index = 0;
   std::vector<SharedKey> keys;
   // Time 0, by this host's clock. If it has passed, the host joins the run as if after a power cut.
   std::chrono::system_clock::time_point start;
+  HostGroup* group = nullptr;  // If given, it chooses time 0 instead.
 };
 
 struct HostOptions {

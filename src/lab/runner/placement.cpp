@@ -1,6 +1,7 @@
 #include "lab/runner/placement.hpp"
 
 #include <fmt/core.h>
+#include <netdb.h>
 
 #include <algorithm>
 #include <charconv>
@@ -8,6 +9,7 @@
 
 #include "common/input/input_error.hpp"
 #include "common/input/text_file.hpp"
+#include "runtime/base/socket_address.hpp"
 
 namespace plantain {
 namespace {
@@ -38,6 +40,26 @@ bool read_capacity(std::string_view word, std::string_view key, unsigned most,
   return value.has_value();
 }
 
+// ADDRESS, NAME, or either with :PORT.
+std::optional<Endpoint> find_host(const std::string& word) {
+  if (const auto address = IpAddress::parse(word)) return Endpoint{*address, kFirstLabPort};
+  if (const auto endpoint = Endpoint::parse(word)) return endpoint;
+  const std::string name = word.substr(0, word.find(':'));
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '.';
+  };
+  auto found = name == word ? Endpoint{.port = kFirstLabPort}
+                            : Endpoint::parse("192.0.2.0" + word.substr(name.size()));
+  const addrinfo wanted{.ai_family = AF_INET};
+  addrinfo* answers = nullptr;
+  if (!found || std::isalpha(static_cast<unsigned char>(word[0])) == 0 ||
+      !std::ranges::all_of(name, is_plain) || getaddrinfo(name.c_str(), nullptr, &wanted, &answers) != 0)
+    return std::nullopt;
+  found->address = to_endpoint({.any = *answers->ai_addr}).address;
+  freeaddrinfo(answers);
+  return found;
+}
+
 }  // namespace
 
 std::vector<LabHost> load_hosts(const std::filesystem::path& file) {
@@ -49,10 +71,13 @@ std::vector<LabHost> load_hosts(const std::filesystem::path& file) {
     std::istringstream words(line.substr(0, line.find('#')));
     std::string word;
     if (!(words >> word)) continue;
-    const auto address = IpAddress::parse(word);
-    const auto first = address ? Endpoint{*address, kFirstLabPort} : Endpoint::parse(word);
+    const auto first = find_host(word);
     if (!first)
-      throw InputError(file, number, in_quotes(word) + " is neither an IP address nor ADDRESS:PORT");
+      throw InputError(file, number,
+                       in_quotes(word) + " is no IP address or known name, with or without :PORT");
+    if (!hosts.empty() && is_loopback(hosts.front().first.address) != is_loopback(first->address))
+      throw InputError(file, number,
+                       "either this host or the first is on loopback, where the other cannot reach it");
     LabHost host{*first};
     while (words >> word) {
       if (read_capacity(word, "cores=", kMostCores, host.cores) ||
@@ -87,7 +112,7 @@ HostPlan plan_hosts(const Scenario& scenario, const std::vector<LabHost>& hosts)
     };
     compare(plan.demands[host].cores(), hosts[host].cores, "cores");
     compare(plan.demands[host].mbit(), hosts[host].mbit, "Mbit/s");
-    const std::size_t end = hosts[host].first.port + kPortsPerRouter * plan.demands[host].routers;
+    const std::size_t end = hosts[host].first.port + kPortsPerRouter * plan.demands[host].routers + 1;
     if (end > UINT16_MAX)
       plan.excesses.push_back(fmt::format("host {} has too few ports for its routers", host));
     for (std::size_t other = 0; other < hosts.size(); ++other) {
@@ -120,6 +145,7 @@ Placement::Placement(const Scenario& scenario, const std::vector<LabHost>& hosts
     listen_.push_back(address);
     address.port += kPortsPerRouter;
   }
+  for (const LabHost& host : next) pulse_ports_.push_back(host.first);
 }
 
 Endpoint Placement::on_loopback(RouterIndex router, std::uint16_t port) const {

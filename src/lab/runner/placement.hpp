@@ -18,7 +18,7 @@ struct LabHost {
   std::optional<unsigned> mbit;
 };
 
-// One host a line: an IP address or ADDRESS:PORT, and then what is known of cores=N and mbit=N.
+// One host a line: an IP address or a name, perhaps with :PORT, and then what is known of cores=N and mbit=N.
 std::vector<LabHost> load_hosts(const std::filesystem::path& file);
 
 struct HostPlan {
@@ -39,6 +39,8 @@ class Placement {
   bool is_local(RouterIndex router) const { return plan_.host_of[router] == own_index_; }
 
   Endpoint listen(RouterIndex router) const { return listen_[router]; }
+  // The one after its routers' ports.
+  Endpoint pulse_port(std::size_t host) const { return pulse_ports_[host]; }
   // Of a local router: its access port, and where it delivers.
   Endpoint access(RouterIndex router) const { return on_loopback(router, kFirstLabPort + 3); }
   Endpoint sink(RouterIndex router) const { return on_loopback(router, kFirstLabPort + 4); }
@@ -53,6 +55,7 @@ class Placement {
   HostPlan plan_;
   std::vector<RouterIndex> local_;
   std::vector<Endpoint> listen_;
+  std::vector<Endpoint> pulse_ports_;
 };
 
 }  // namespace plantain

@@ -57,6 +57,10 @@ Effects NetworkState::apply_to_link(const Event& event, LinkEnd end) {
       link.cut[end.side] = true;
       if (!event.one_way) link.cut[end.far().side] = true;
       break;
+    case EventKind::kPartition:
+    case EventKind::kHeal:
+      link.partitioned = event.kind == EventKind::kPartition;
+      break;
     case EventKind::kImpair:
       link.impairment = event.impairment;
       link.extra_delay = event.extra_delay;

@@ -1,5 +1,6 @@
 """A lab on several hosts. Each is a network namespace, with its own monotonic clock, on one bridge."""
 import json
+import re
 import runpy
 
 import pytest
@@ -15,7 +16,7 @@ def hosts(bin_dir, repository, tmp_path):
         yield built
 
 
-def start(hosts, repository, text):
+def start(hosts, repository, text, lead_seconds=5):
     path = hosts.folder / "scenario.toml"
     path.write_text(f"""topology = {json.dumps(str(repository / "topologies" / "compass.json"))}
         upgraded = 0.75
@@ -25,7 +26,7 @@ def start(hosts, repository, text):
         pps = 10000
         traced = 0.2
         probes = {{ pairs = 20, pps = 500, traced = 0.2 }}""")
-    hosts.start_all(path, lead_seconds=5)
+    hosts.start_all(path, lead_seconds)
 
 
 def judge(plantain, folder, *options):
@@ -84,3 +85,68 @@ def test_a_host_is_replaced_by_one_that_has_none_of_its_files(hosts, plantain, r
         host_events = [{{ at = {lost}, do = "crash", hosts = [2] }},
                        {{ at = {back}, do = "restart", hosts = [2] }}]""")
     judge(plantain, tmp_path, "--faults", tmp_path / "faults.toml")
+
+
+def conclude(hosts):
+    """Waits for labs that chose their own time 0. Returns host 0's report, which all must have heard of."""
+    assert set(hosts.wait()) == {0}, hosts.output(0)
+    report = json.loads((hosts.folder / "report.json").read_text())
+    assert report["promises"]["recovery"]["checked"] > 0
+    return report
+
+
+def found(report, pattern):
+    """The times in the one note that matches."""
+    [times] = [match.groups() for note in report["notes"] if (match := re.fullmatch(pattern, note))]
+    return [float(time) for time in times]
+
+
+@pytest.mark.parametrize("victim, loses_disk", [(2, False), (0, True)])
+def test_a_host_that_loses_power_runs_the_same_command_again(hosts, plantain, repository, victim, loses_disk):
+    start(hosts, repository, "duration_s = 11", lead_seconds=None)
+    hosts.sleep_until(1.5)
+    hosts.cut_power(victim)
+    lost = hosts.elapsed()
+    if loses_disk:
+        hosts.erase(victim)
+    hosts.sleep_until(4)
+    hosts.start(victim, just_booted=True)
+
+    report = conclude(hosts)
+    assert found(report, f"host {victim} was lost at (.*) s") == [pytest.approx(lost, abs=0.5)]
+    assert found(report, f"host {victim} came back at (.*) s")[0] >= 3.9
+    assert report["promises"]["restart"]["checked"] > 0
+    assert len(report["by_host"]) == HOSTS
+    plantain("check", hosts.out(0))
+
+
+def test_the_labs_find_a_freeze_and_a_partition(hosts, repository):
+    start(hosts, repository, "duration_s = 15", lead_seconds=None)
+    made = []
+    for at, act in ((1, lambda: hosts.freeze(1, True)), (4, lambda: hosts.freeze(1, False)),
+                    (6, lambda: hosts.partition([0, 3], one_way=True)), (10, lambda: hosts.filter(""))):
+        hosts.sleep_until(at)
+        act()
+        made.append(hosts.elapsed())
+
+    report = conclude(hosts)
+    assert found(report, "host 1 froze for (.*) s at (.*) s") == pytest.approx([made[1] - made[0], made[0]],
+                                                                               abs=0.5)
+    assert found(report, ".* pairs of hosts were cut off .* between (.*) and (.*) s") == pytest.approx(
+        made[2:], abs=0.5)
+
+
+def test_traces_are_gathered_after_a_partition_and_without_a_host_that_is_gone(hosts, repository):
+    hosts.options += ["--wait", "20"]
+    start(hosts, repository, "duration_s = 8", lead_seconds=None)
+    hosts.sleep_until(1)
+    hosts.cut_power(3)
+    del hosts.labs[3]
+    hosts.sleep_until(7)
+    hosts.partition([1])
+    hosts.sleep_until(13)
+    hosts.filter("")
+
+    report = conclude(hosts)
+    assert [host["host"] for host in report["by_host"]] == [0, 1, 2]
+    assert "Gave up on hosts [3]" in hosts.output(0)
