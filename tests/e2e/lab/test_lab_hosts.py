@@ -1,7 +1,10 @@
 """A lab on several hosts. Each is a network namespace, with its own monotonic clock, on one bridge."""
 import json
+import os
 import re
 import runpy
+import signal
+from pathlib import Path
 
 import pytest
 
@@ -150,3 +153,17 @@ def test_traces_are_gathered_after_a_partition_and_without_a_host_that_is_gone(h
     report = conclude(hosts)
     assert [host["host"] for host in report["by_host"]] == [0, 1, 2]
     assert "Gave up on hosts [3]" in hosts.output(0)
+
+
+def test_a_host_whose_customers_get_no_cpu_does_not_void_the_run(hosts, repository):
+    start(hosts, repository, "duration_s = 9", lead_seconds=None)
+    lab = hosts.labs[1].pid
+    children = Path(f"/proc/{lab}/task/{lab}/children").read_text().split()
+    [generator] = [int(pid) for pid in children if Path(f"/proc/{pid}/comm").read_text() == "lab-generator\n"]
+    for at, number in ((1, signal.SIGSTOP), (3, signal.SIGCONT)):
+        hosts.sleep_until(at)
+        os.kill(generator, number)
+
+    report = conclude(hosts)
+    assert found(report, "host 1 was short of CPU from (.*) to (.*) s") == pytest.approx([1, 3], abs=0.5)
+    assert report["packets"]["starved_ends"] > 0

@@ -53,3 +53,21 @@ def test_load_is_the_fullest_links_share_with_small_packets_too(bin_dir, tmp_pat
         capacity.load = 0.8
         traffic = {{ flows = 1000, pps = {pps}, sizes = 64, weights = [1, 0, 1] }}""")
     assert report_of(lab, tmp_path)["capacity"]["fullest_link"] == pytest.approx(0.8, abs=0.08)
+
+
+def test_starving_stops_and_confines_only_its_routers_and_then_ends(bin_dir, tmp_path):
+    lab = start(bin_dir, tmp_path, """duration_s = 9
+        events = [{ at = 0, do = "starve", routers = ["b"], share = 0.8, cores = 1 },
+                  { at = 4, do = "starve", routers = ["b"], share = 0 }]""")
+    wait_for((tmp_path / "out/host.json").exists, "time 0")
+    b = wait_for(lambda: paused_child(lab), "b to be stopped")
+    assert len(os.sched_getaffinity(b)) == 1
+    assert all(os.sched_getaffinity(other) == os.sched_getaffinity(0)
+               for other in children_of(lab.pid) if other != b)
+    wait_for(lambda: not is_stopped(b), "b to run")
+    wait_for(lambda: is_stopped(b), "b to be stopped again")
+    wait_for(lambda: os.sched_getaffinity(b) == os.sched_getaffinity(0), "b to get its cores back", 30)
+
+    packets = report_of(lab, tmp_path)["packets"]
+    assert packets["starved_ends"] == pytest.approx(2 * packets["starved_ways"], rel=0.1)
+    assert 0.3 < (packets["starved_ends"] + packets["starved_ways"]) / packets["sent"] < 0.6
