@@ -165,8 +165,8 @@ void define_sharing(CLI::App& command, RunArguments& arguments) {
     hosts->needs(option);
   }
   hosts->group("On several hosts")->needs("--out")->excludes("--fit");
-  command.add_option("--wait", arguments.wait, "Give up on a host that is silent for so long [120]")
-      ->type_name("SECONDS")
+  command.add_option("--wait", arguments.wait, "Give up on a host that is silent for so many seconds [120]")
+      ->type_name("N")
       ->check(CLI::Range(1.0, kLongestWait).description(""))
       ->group("On several hosts")
       ->needs(hosts);
