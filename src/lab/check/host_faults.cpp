@@ -42,8 +42,9 @@ class FaultFinder {
       if (!host.figures) continue;
       for (const Contact& contact : host.figures->contacts) {
         Life& life = lives_[contact.host][contact.life];
-        life.heard = {contact.life == 0s ? 0s : std::min(life.heard.from, contact.sent.from),
-                      std::max(life.heard.to, contact.sent.to)};
+        life.heard = {
+            contact.life == 0s ? 0s : std::max(contact.life, std::min(life.heard.from, contact.sent.from)),
+            std::max(life.heard.to, contact.sent.to)};
         if (contact.host == host.host) life.figures = &*host.figures;
       }
     }

@@ -39,6 +39,7 @@ struct LabPulse {
   std::uint64_t host = 0;
   Duration life{};  // As in Contact.
   Duration sent{};
+  Duration echo = Duration::min();  // The latest `sent` that its host has heard from the one that it is for.
 };
 
 class LabSeal {

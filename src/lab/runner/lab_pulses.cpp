@@ -10,7 +10,7 @@ LabPulses::LabPulses(const Topology& topology, const Placement& placement, const
   for (const RouterIndex router : placement.local_routers()) {
     for (const LinkIndex link : topology.links_of(router)) {
       const std::size_t host = placement.assignment()[topology.links()[link].other(router)];
-      if (host != own.host) neighbors_.emplace(host, placement.pulse_port(host));
+      if (host != own.host) neighbors_.emplace(host, Neighbor{placement.pulse_port(host)});
     }
   }
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
@@ -23,18 +23,25 @@ void LabPulses::run(const std::stop_token& stop) {
   for (; !stop.stop_requested(); std::this_thread::sleep_until(zero_ + own_.sent + kLabPulseInterval)) {
     own_.sent = now() - zero_;
     note(own_);
-    const Bytes sealed = seal_.sealed(bytes_of(own_));
-    for (const auto& [host, port] : neighbors_) socket_.send(port, sealed);
     for (std::size_t read = 0; read < most_batches; ++read) {
       const auto messages = socket_.receive(batch);
       for (const ReceivedMessage& message : messages) {
-        const auto pulse = seal_.open<LabPulse>(message.bytes);
-        if (pulse && neighbors_.contains(pulse->host) && pulse->sent < now() - zero_ + kShortestHostFault)
-          note(*pulse);
+        if (const auto pulse = seal_.open<LabPulse>(message.bytes)) hear(*pulse);
       }
       if (messages.size() < batch.capacity()) break;
     }
+    for (const auto& [host, neighbor] : neighbors_)
+      socket_.send(neighbor.port,
+                   seal_.sealed(bytes_of(LabPulse{own_.host, own_.life, own_.sent, neighbor.heard})));
   }
+}
+
+// Contact takes both ways, so one end's records are enough to show a cut of either.
+void LabPulses::hear(const LabPulse& pulse) {
+  const auto neighbor = neighbors_.find(pulse.host);
+  if (neighbor == neighbors_.end() || pulse.sent >= now() - zero_ + kShortestHostFault) return;
+  neighbor->second.heard = std::max(neighbor->second.heard, pulse.sent);
+  if (pulse.echo != Duration::min()) note({pulse.host, pulse.life, std::min(pulse.sent, pulse.echo)});
 }
 
 void LabPulses::note(const LabPulse& pulse) {

@@ -21,14 +21,20 @@ class LabPulses {
   std::vector<Contact> finish();
 
  private:
+  struct Neighbor {
+    Endpoint port;
+    Duration heard = Duration::min();
+  };
+
   void run(const std::stop_token& stop);
+  void hear(const LabPulse& pulse);
   void note(const LabPulse& pulse);
 
   LabSeal seal_;
   LabPulse own_;
   Instant zero_;
   UdpSocket socket_;
-  std::map<std::size_t, Endpoint> neighbors_;
+  std::map<std::size_t, Neighbor> neighbors_;
   std::vector<Contact> contacts_;
   std::map<std::pair<std::size_t, Duration>, std::size_t> latest_;  // In contacts_, by host and life.
   std::jthread thread_;

@@ -139,6 +139,22 @@ def test_the_labs_find_a_freeze_and_a_partition(hosts, repository):
         made[2:], abs=0.5)
 
 
+def test_a_cut_of_one_way_is_found_though_the_host_that_heard_nothing_loses_its_records(hosts, repository):
+    start(hosts, repository, "duration_s = 10", lead_seconds=None)
+    hosts.sleep_until(1)
+    hosts.partition([0, 1, 2], one_way=True)
+    cut = hosts.elapsed()
+    hosts.sleep_until(5)
+    hosts.filter("")
+    hosts.sleep_until(6)
+    hosts.cut_power(3)
+    hosts.start(3)
+
+    report = conclude(hosts)
+    assert found(report, ".* pairs of hosts were cut off .* between (.*) and .* s") == [
+        pytest.approx(cut, abs=0.5)]
+
+
 def test_traces_are_gathered_after_a_partition_and_without_a_host_that_is_gone(hosts, repository):
     hosts.options += ["--wait", "20"]
     start(hosts, repository, "duration_s = 8", lead_seconds=None)
