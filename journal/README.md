@@ -75,7 +75,6 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [Sparing light flows beside TCP](light-flows.md)
 - [One state machine for a link's health](link-health.md)
 - [Measuring what a link's leaving does](link-trials.md)
-- [Trials that had nothing to gain](bug-trials-with-nothing-to-gain.md)
 - [Telling a lossy link from a clean one](lossy-links.md)
 - [Faults that were left in the verdict on shrunken links](probes-and-buckets.md)
 - [Proving a rate from the first dip](proving-a-rate.md)
@@ -142,6 +141,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [TCP takes a link with a deep queue down](bug-tcp-takes-shaped-link-down.md)
 - [Transfers cost light flows their packets](bug-transfers-cost-light-flows-packets.md)
 - [A trial did not slow a slow link down](bug-trial-did-not-slow-down.md)
+- [Trials that had nothing to gain](bug-trials-with-nothing-to-gain.md)
 - [A wavering delay taught ever lower rates](bug-wavering-delay-teaches-a-rate.md)
 - [A shrunken link is kept for load that runs the other way](bug-way-round-busy-backwards.md)
 - [A link that the traffic would not take kept it on a faulty one](bug-way-round-judged-by-unused-links.md)
@@ -149,6 +149,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 
 ## Failure detection and outages
 
+- [A router's death as one piece of news](accusations.md)
 - [One stage of failure detection, or two](failure-detection.md)
 - [What a false alarm costs](false-alarms.md)
 - [A link that answers nothing is withdrawn within 1.6 s](leaving-a-failed-link.md)
@@ -159,6 +160,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [What each step of repair gains, and how it compares with FRR](outage-steps.md)
 - [When a pair must wait out an alarm](patience.md)
 - [When a whole router fails or returns](router-changes.md)
+- [A path for a packet that a failure has trapped](trapped-packets.md)
 - [Proving a failure instead of waiting for it](witness.md)
 - [Why proofs gained nothing on real hosts](witness-on-real-hosts.md)
 - [False alarms fed on themselves when the main job's traffic began](bug-alarm-storm-at-onset.md)
@@ -226,6 +228,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [A router whose device had no IPv6 still drew IPv6 traffic](bug-device-without-ipv6-draws-it.md)
 - [The advertised prefixes disagreed with Linux, and watching cost a core](bug-edge-disagrees-with-linux.md)
 - [An encrypted link carried on through other routers' devices](bug-encrypted-link-runs-through-the-network.md)
+- [A link in an encrypting tunnel ran through the network](bug-encrypting-tunnel-enters-the-device.md)
 - [A router with a default route admits forged sources](bug-forged-sources-at-a-default-route.md)
 - [A border whose two processes stopped together kept drawing traffic](bug-frozen-service-draws-traffic.md)
 - [FRR kept a border that died within 5 s of FRR's start](bug-frr-keeps-a-border-that-dies-early.md)
@@ -275,11 +278,14 @@ Under each subject, decisions come first and then faults (`bug-…`).
 
 ## Stock routers
 
+- [BGP's routes among stock routers](bgp-among-stock-routers.md)
+- [Several OSPF areas](stock-areas.md)
 - [Failures among stock routers](stock-failures.md)
 - [Paths that cross no stock router twice](stock-paths.md)
 - [Surviving a stall under the stock socket limit](stock-socket-buffers.md)
 - [Tunnels among routers that hash only addresses](stock-spare-sources.md)
 - [Which tunnels, and how their ends find each other](stock-tunnels.md)
+- [Unnumbered links at a box](stock-unnumbered-links.md)
 - [Upgrading two boxes stopped the jumbo packets that the IGP had carried](bug-boxes-refuse-jumbo-packets.md)
 - [Another box's default route took what the IGP had a longer route for](bug-covering-prefix-beats-the-igp.md)
 - [A firewall's reload made a black hole of a crashed box](bug-firewall-reload-blackholes-a-box.md)
@@ -370,6 +376,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [A worker that is short of CPU grants a rate](grants.md)
 - [What beats cost](idle-beats.md)
 - [What acknowledged links cost in packets per core](link-cost.md)
+- [One scheduler for a worker](one-scheduler.md)
 - [Overload levels off](overload-levels-off.md)
 - [Prefix lookup](prefix-lookup.md)
 - [One tick for an idle router](resting-links.md)
