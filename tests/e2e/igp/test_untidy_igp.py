@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from routers import wait_for
 from test_stock_routers import block, stock
 
 frr, wires = map(importlib.import_module, ["frr", "network"])
@@ -119,13 +120,18 @@ class Untidy:
         def run(*words):
             return subprocess.check_output([self.programs / "plantain", *words], cwd=self.frrs[1].folder)
 
+        def exported():
+            """Tunnels can be right while a LAN that none crosses has yet to be flooded."""
+            (self.folder / "map.json").write_bytes(text := run("show", "igp", "--map", "-s", "router.sock"))
+            found = [(each["a"], each["b"], each["cost"], each["cost_ba"])
+                     for each in json.loads(text)["links"]]
+            return sorted(found + [(b, a, back, forth) for a, b, forth, back in found])
+
         name = "10.0.0.{}".format if self.protocol == "ospf" else "r{}".format
         ends = [(router, interface) for router in self.costs for interface in self.costs[router]]
         owed = [(name(a), name(b), self.costs[a][interface], self.costs[b][interface])
                 for a, interface in ends for b, far in ends if far == interface and a != b]
-        (self.folder / "map.json").write_bytes(text := run("show", "igp", "--map", "-s", "router.sock"))
-        found = [(link["a"], link["b"], link["cost"], link["cost_ba"]) for link in json.loads(text)["links"]]
-        assert sorted(found + [(b, a, back, forth) for a, b, forth, back in found]) == sorted(owed)
+        wait_for(lambda: exported() == sorted(owed), "every link to be in the map", 60)
         boxes = [word for box in BOXES for word in ("--router", name(box))]
         plan = run("plan", self.folder / "map.json", "--igp", self.protocol, *boxes)
         assert plan.startswith(b"3 of 10 routers are upgraded")
