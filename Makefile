@@ -61,8 +61,10 @@ test-networks: test-build releases
 	$(call pytest,$(BUILD),not simulated and not big) $(SIDE_BY_SIDE)
 
 # Real routers take turns, so the second worker only judges the wire's records beside them.
+# Starved routers have no CPU to spare even for that.
 test-big: test-build
-	$(call pytest,$(BUILD),big and not simulated) --dist loadfile --numprocesses 2
+	$(call pytest,$(BUILD),big and not simulated) tests/e2e/promises/test_faults.py
+	$(call pytest,$(BUILD),big and not simulated) --ignore tests/e2e/promises/test_faults.py --dist loadfile --numprocesses 2
 
 # FOLDER is under src/, such as src/core/link.
 test-folder: units = $(shell tests/tests-of $(FOLDER) units)
