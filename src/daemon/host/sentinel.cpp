@@ -124,7 +124,7 @@ void Sentinel::send_sign(const FileDescriptor& socket) const {
 StepThread::Rest Sentinel::step() {
   if (const auto news = new_order_.take()) order_ = *news;
   if (!presence_) presence_ = presence_socket(device_->name(), ::bind);
-  if (!socket_) start_process();
+  if (!socket_) socket_ = start_process();
   char notice = 0;
   const ssize_t size = ::recv(socket_.get(), &notice, 1, MSG_DONTWAIT);
   if (size >= 0) routes_removed_();
@@ -140,7 +140,7 @@ StepThread::Rest Sentinel::step() {
 }
 
 // Signals that are meant for the router, its group or its service must not end it first.
-void Sentinel::start_process() {
+FileDescriptor Sentinel::start_process() {
   const std::string failure = fmt::format("cannot start {}", kSentinelName);
   std::array<int, 2> ends{};
   checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), failure);
@@ -164,7 +164,7 @@ void Sentinel::start_process() {
   ::posix_spawn_file_actions_destroy(&files);
   ::posix_spawnattr_destroy(&attributes);
   if (error != 0) throw std::system_error(error, std::generic_category(), failure);
-  socket_ = std::move(own);
+  return own;
 }
 
 }  // namespace plantain

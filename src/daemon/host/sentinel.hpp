@@ -35,7 +35,7 @@ class Sentinel {
 
  private:
   StepThread::Rest step();
-  void start_process();
+  FileDescriptor start_process();
   void send_sign(const FileDescriptor& socket) const;
 
   const std::shared_ptr<const TunDevice> device_;
@@ -43,8 +43,10 @@ class Sentinel {
   LatestBox<Order> new_order_;
   Order order_;
   FileDescriptor presence_;  // Tells an earlier life's sentinel that it has a successor.
-  FileDescriptor socket_;
   pid_t process_ = 0;
+  // Not on the thread at first: a child holds a copy of each socket for a moment, and the router is about to
+  // close some and bind their ports again.
+  FileDescriptor socket_ = start_process();
   StepThread thread_{"sentinel", {}, [this] { return step(); }};
 };
 

@@ -136,8 +136,8 @@ SocketGroup::SocketGroup(Endpoint local, const GroupOptions& options)
   if (count * options.workers * options.inlets == 1 && !options.follows_pulse_socket) return;
 
   local = local_endpoint();
-  sockets_.clear();
-  each.share_port = true;
+  // A child that is being started may hold it open. Its late closing would move another to its place.
+  if (!std::exchange(each.share_port, true)) sockets_.clear();
   while (sockets_.size() < count) sockets_.emplace_back(local, each);
   if (count > 1) merger_.emplace(sockets_);
   steer(sockets_.front(), options, count);
