@@ -62,11 +62,11 @@ The same trial found that a default route added by hand to `advertise_table` wen
 | | 0.10.0 | Now |
 | --- | --- | --- |
 | Route changes at a restart, crash or stall, of 200,000 | up to 364,000 | 0, with BIRD and FRR |
-| Memory beside 1.45 million routes | 268 MiB | 16.4 MiB |
-| Until a restarted border serves them | 4 to 243 s | 0.57 s, under 5,000 changes a second, in one run |
-| Packets lost at a cut exit, of 1,000 a second | 0 to 3 | 0 to 2; with daemons and 200,000 routes, 8 and 2 |
+| Memory beside 1.45 million routes | 268 MiB | 16.5 MiB |
+| Until a restarted border serves them | 4 to 243 s | 0.57 and 0.05 s, under 5,000 changes a second |
+| Packets lost at a cut exit, of 1,000 a second | 0 to 3 | 0 to 6; with 200,000 routes, 8 and 18 beside BIRD, 2 and 5 beside FRR |
 | The same, if the exit's own interfaces are shut down; ten cuts, side by side | 1 to 5, and four of 50 to 86 | 0 to 6. In other runs 0 to 1, and four of 24 to 28 |
-| The exit stalls | 0.8 to 1 s | 22 to 58 packets |
+| The exit stalls | 0.8 to 1 s | 22 to 74 packets |
 
 The cuts that lose 24 are Linux's. It reports a lost carrier at most once a second for the whole kernel, unless the interface rests on one with another index, and all the tests' namespaces share that timer. The far end heard 110 to 180 ms late, so the cut was a silent one. With other indexes, ten cuts lost 0 to 6.
 A real host is late only for a second link within a second. Asking for each carrier every few milliseconds takes the kernel's lock for routes, and was not built.

@@ -351,6 +351,15 @@ def test_the_default_source_check_admits_a_customer_at_its_backup_circuit(border
     expect_owed(borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1), {"first": 40}, {})
 
 
+@known_issue("a stop cannot be told from a restart, which must change none of BGP's routes")
+@pytest.mark.parametrize("borders", [BIRD], ids=["bird"], indirect=True)
+def test_a_backup_circuit_takes_over_as_its_first_router_stops(borders):
+    wait_until_south_goes_by_edge(borders)
+    borders.routers["edge"].stop()
+    time.sleep(0.2)
+    expect_owed("cust1" in borders.hosts["south"].sh("ip route show 203.0.113.0/24"), True, False)
+
+
 def restart(borders, name, end, seconds=0.3):
     getattr(borders.routers[name], end)()
     time.sleep(seconds)
