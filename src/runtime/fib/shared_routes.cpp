@@ -16,8 +16,8 @@ using namespace netlink;
 constexpr int kRouteNoticeBytes = 4 << 20;
 constexpr int kRouteNoticesPerStep = 1024;
 // Next hops die and revive without notice, so the table is read again while it has such routes.
-constexpr Duration kRereadInterval = 250ms;
-constexpr int kRereadRestFactor = 20;
+constexpr Duration kSharedRoutesInterval = 250ms;
+constexpr int kSharedRoutesRestFactor = 20;
 
 // None unless it is a route of the main table that any packet may take.
 std::optional<IpPrefix> main_prefix_in(const nlmsghdr& message) {
@@ -125,7 +125,7 @@ void SharedRoutes::read_batch(Reading reading) {
   if (is_last) {
     write(reading.family, std::move(reading.found));
     family.rests_until =
-        Instant::clock::now() + std::max(kRereadInterval, kRereadRestFactor * reading.effort);
+        Instant::clock::now() + std::max(kSharedRoutesInterval, kSharedRoutesRestFactor * reading.effort);
   } else {
     reading_ = std::move(reading);
   }
