@@ -46,6 +46,8 @@ Its 1.8 s would end the sessions in a stall of 2 s. By TCP's retry times, a time
 The 1.5 s first counted from when the owner was given up. An independent trial then lost 2.3 to 2.5 s when a dual-homed customer's edge crashed, which is past the promise. They now count from when its links are suspect beyond doubt, and the same trial lost 1.85 to 1.97 s.
 Other routers so sit out a stall of 1.8 s, and the stalled one 2.3 s. A longer stall cannot be told from a crash.
 
+A stop that was no restart lost 1.5 to 1.7 s in that trial, against at most 0.15 on 0.10.0. systemd can send the two different signals, so `SIGINT` now means a stop. The border withdraws its single addresses as it drains, which needs nothing new on the wire, and fences the others' at once.
+
 ## What the copy had also done
 
 | Need | Options | Chosen |
@@ -75,7 +77,7 @@ Before the keeper was merged, an exit's restart lost 1 or 2 of 600 fragmented pi
 
 ## What it costs
 
-- A customer's backup circuit takes over after 1.5 to 2 s, since its first router may only be restarting. 0.10.0 took 0.9 to 1.2 s at a crash, and up to 0.15 s at a stop.
+- A customer's backup circuit takes over 1.9 to 2 s after a crash, since its first router may only be restarting. 0.10.0 took 0.9 to 1.2 s.
 - A link whose far end only a shorter route reaches needs that route in the table `default`. The router used to copy hidden routes for it.
 - A dead exit's packets follow the flooded prefixes, and no longer the next route in BGP's table. BIRD and FRR write only their best, so that was nearly always a default route too.
 

@@ -162,6 +162,19 @@ TEST_F(SteadyHostRoutes, TheTimeForWhichAnOwnerWasSuspectCountsTowardsItsRemoval
   }
 }
 
+TEST_F(SteadyHostRoutes, AnAddressGoesAtOnceOnlyIfItsOwnerWithdrawsItWhileDrained) {
+  EXPECT_EQ(metric_after(0s), 10);
+  const std::array claim{OwnedPrefix{net("10.0.0.2/32"), RouterId{2}}};
+  for (const GroupStates groups : {GroupStates{}, {.last_resort = true, .starting = true}, {.last_resort = true}}) {
+    set_standing({.groups = groups});
+    prefixes = prefixes.changed({}, claim);
+    EXPECT_EQ(metric_after(1s), groups.last_resort && !groups.starting ? 0 : 10);
+    set_standing({});
+    prefixes = prefixes.changed(claim, {});
+    EXPECT_EQ(metric_after(0s), 10);
+  }
+}
+
 TEST_F(SteadyHostRoutes, ANetworkFollowsItsOwnersAtOnce) {
   reach(3, 7);
   add("10.1.0.0/16", 2);

@@ -85,6 +85,12 @@ bool PrefixRoutes::is_suspect(RouterId router) const {
   return distance_to(router, table_) >= kSuspectPenalty;
 }
 
+bool PrefixRoutes::is_drained(RouterId router) const {
+  const PrefixOwners& owners = table_.prefixes->owners();
+  const GroupStates& groups = owners.standing_of(router).groups;
+  return groups.last_resort && !groups.starting && owners.is_settled();
+}
+
 std::optional<PrefixRoutes::Route> PrefixRoutes::route_for(const IpPrefix& prefix, bool may_detour) const {
   const PrefixTable::Way way = table_.prefixes->way_to(prefix, table_.routes_to_owners());
   if (!is_wildcard(prefix.address) && !is_routable(prefix.address)) return std::nullopt;

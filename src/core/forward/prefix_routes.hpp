@@ -44,6 +44,8 @@ class PrefixRoutes {
   bool has_started() const { return has_started_; }
   bool can_reach(RouterId router) const { return reaches(table_.routes_to_owners(), router); }
   bool is_suspect(RouterId router) const;
+  // Its prefixes are a last resort, and are all known.
+  bool is_drained(RouterId router) const;
   // None for this router's own, and for those that cannot be reached and are not awaited.
   std::optional<Route> route_for(const IpPrefix& prefix, bool may_detour = false) const;
 

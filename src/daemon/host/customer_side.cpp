@@ -162,9 +162,19 @@ void CustomerSide::set_device_mtu(const RouterConfig& config) const {
   }
 }
 
+void CustomerSide::leave() {
+  is_leaving_ = host_.is_border;
+  if (is_leaving_) installer_->leave();
+}
+
 PrefixSet CustomerSide::prefixes() const {
   if (!is_device_up_ && !device_prefixes_.empty()) return without_device_;
-  return has_ipv6_ ? configured_ : without_ipv6_;
+  const PrefixSet& all = has_ipv6_ ? configured_ : without_ipv6_;
+  if (!is_leaving_) return all;
+  std::vector<IpPrefix> networks;
+  std::ranges::copy_if(all.sorted(), std::back_inserter(networks),
+                       [](const IpPrefix& prefix) { return prefix.length < prefix.address.bits(); });
+  return PrefixSet(std::move(networks));
 }
 
 std::shared_ptr<const ForwardingTable> CustomerSide::with_policy(ForwardingTable table) const {

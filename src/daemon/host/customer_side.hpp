@@ -35,6 +35,9 @@ class CustomerSide {
   // The kernel's table has more prefixes than a router can advertise.
   bool leaves_routes_out() const { return leaves_routes_out_; }
   void reconfigure(const RouterConfig& config);
+  // For a stop that is no restart. A border gives up its single addresses, and its routes to others', so that
+  // BGP turns away while it still forwards.
+  void leave();
 
   // The configured ones, but for any that the device cannot deliver while the router has others.
   PrefixSet prefixes() const;
@@ -65,6 +68,7 @@ class CustomerSide {
   KernelSettings kernel_;
   std::set<PortNumber> tunnelled_;
   bool leaves_routes_out_ = false;
+  bool is_leaving_ = false;
   bool is_device_up_ = true;
   bool has_ipv6_ = true;  // The device.
   std::optional<HostWatch> watch_;

@@ -33,7 +33,17 @@ void TableInstaller::install(const ForwardingTable& forwarding, bool steps_aside
   thread_.wake();
 }
 
+void TableInstaller::leave() {
+  is_leaving_ = true;
+  thread_.wake();
+}
+
 StepThread::Rest TableInstaller::step() {
+  if (is_leaving_) {
+    if (beside_bgp_) fence_single_addresses(device_index_, [] { return false; });
+    beside_bgp_.reset();
+    return {};
+  }
   const std::unique_ptr<Order> news = new_order_.take();
   if (news) order_ = std::move(*news);
   if (const auto changed = new_detours_.take()) is_detour_ = std::move(*changed);

@@ -20,6 +20,8 @@ class TableInstaller {
   void guard(RouterId router, Duration dead);
   // Only beside an IGP can it step aside, and then the routes are removed.
   void install(const ForwardingTable& forwarding, bool steps_aside);
+  // A border's. It fences the single addresses, and writes nothing more.
+  void leave();
   // Some of what it was given has yet to be written.
   bool is_behind() const { return finished_ != last_given_.number; }
   std::size_t installed() const { return installed_; }
@@ -45,6 +47,7 @@ class TableInstaller {
   std::atomic<std::size_t> installed_ = 0;
   std::atomic<std::size_t> refused_ = 0;
   std::atomic<bool> has_lost_routes_ = false;
+  std::atomic<bool> is_leaving_ = false;
 
   Order order_;
   std::shared_ptr<const DetourTest> is_detour_;

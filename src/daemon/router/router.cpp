@@ -262,6 +262,7 @@ void Router::handle_signals(const std::function<void()>& on_hangup) {
     } else if (signal == SIGUSR1) {
       update_carrier();
     } else {
+      if (signal == SIGINT) customers_.leave();
       begin_stopping();
     }
   }

@@ -236,7 +236,7 @@ def test_the_backstop_leaves_a_router_that_stands_still_to_its_watcher(borders):
     wait_until_south_goes_by_edge(borders)
     changes = borders.watch_routes("south")
     wait_for(lambda: time.sleep(3) or not changes(), "BGP to settle")
-    stall(borders, "south", 3.2)
+    stall(borders, "south", 2.8)
     wait_until_all_is_well(borders)
     assert changes() == []
 
@@ -351,13 +351,23 @@ def test_the_default_source_check_admits_a_customer_at_its_backup_circuit(border
     expect_owed(borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1), {"first": 40}, {})
 
 
-@known_issue("a stop cannot be told from a restart, which must change none of BGP's routes")
-@pytest.mark.parametrize("borders", [BIRD], ids=["bird"], indirect=True)
-def test_a_backup_circuit_takes_over_as_its_first_router_stops(borders):
+def test_bgp_turns_away_from_a_border_that_is_stopped_for_good_while_it_still_forwards(borders):
+    def has_turned():
+        return ("cust1" in borders.hosts["south"].sh("ip route show 203.0.113.0/24")
+                and "edge" not in borders.hosts["customer"].sh("ip route show protocol bird"))
+
+    edge = borders.routers["edge"]
+    wait_until_all_is_well(borders)
     wait_until_south_goes_by_edge(borders)
-    borders.routers["edge"].stop()
-    time.sleep(0.2)
-    expect_owed("cust1" in borders.hosts["south"].sh("ip route show 203.0.113.0/24"), True, False)
+    edge.process.send_signal(signal.SIGINT)
+    edge.wait_for_exit()
+    wait_for(lambda: not borders.installed("edge") and "10.255.0.3" not in dict(borders.installed("south")),
+             "the routes to go sooner than for a restart", timeout=1)
+    wait_for(has_turned, "BGP to turn to the backup circuit")
+    wait_until_all_is_well(borders)
+    borders.start("edge")
+    wait_until_south_goes_by_edge(borders)
+    wait_until_all_is_well(borders)
 
 
 def restart(borders, name, end, seconds=0.3):

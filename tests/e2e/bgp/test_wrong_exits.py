@@ -234,7 +234,9 @@ def test_an_ipv6_default_route_takes_no_packet_from_a_longer_one_whatever_linux_
 def test_a_route_may_share_its_flows_between_an_own_exit_and_another_border(borders, version, order):
     """What the backbone has brought to this border leaves by its own next hop, which no other route has."""
     def copies():
-        return host.sh(f"ip -{4 + 2 * version} rule").count("iif pl0 lookup 1120100002")
+        """Whether the rules that a packet from the device meets first lead to them."""
+        rules = host.sh(f"ip -{4 + 2 * version} rule show priority 32765").splitlines()
+        return "lookup 1120100002" in [rule for rule in rules if "iif pl0" in rule or "iif" not in rule][1]
 
     route(borders, "edge", DEFAULT, "south")
     leaves_by(borders, "second")
@@ -254,7 +256,7 @@ def test_a_route_may_share_its_flows_between_an_own_exit_and_another_border(bord
     borders.start("south")
     wait_for(lambda: borders.send("customer", *ends, patience=0.2) == {"second": 40}, "the next life")
     host.sh(f"ip route replace {prefix} via {GATEWAYS['north'][version]}")
-    wait_for(lambda: not copies(), "the copy to go")
+    wait_for(lambda: "1120100002" not in host.sh("ip rule; ip -6 rule"), "the copy to go")
     assert borders.send("customer", *ends, patience=0.3) == {}
 
 
