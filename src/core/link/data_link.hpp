@@ -1,5 +1,5 @@
-// One worker's end of one session. It sends data on a lane of its own, and answers on every lane that it
-// owns. The streams keep the datagrams, the queues pace them and the monitor judges; this class joins them to
+// One lane's end of one session. It sends data on that lane, and answers on every lane that it is given.
+// The streams keep the datagrams, the queues pace them and the monitor judges; this class joins them to
 // the wire.
 #pragma once
 
@@ -19,8 +19,8 @@ namespace plantain {
 
 class DataLink {
  public:
-  // `terms` has a session. `figures` is the port's, and outlives this.
-  DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& figures);
+  // `terms` has a session. `figures` outlives this.
+  DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& figures, SendingLane lane);
   ~DataLink() { report_buffers(0); }
 
   // The session must keep its epoch.
@@ -48,7 +48,8 @@ class DataLink {
   // Null if the queue has no room for the record. It may mark the record instead.
   ClassQueue* queue_for(Record& record, std::uint8_t tos) {
     ClassQueue& queue = queues_.of(class_of(tos));
-    return (queue.is_guarded || is_shedding()) && !may_join(queue, record, tos) ? nullptr : &queue;
+    const bool is_judged = queue.is_guarded || queue.spares_small_flows || is_shedding();
+    return is_judged && !may_join(queue, record, tos) ? nullptr : &queue;
   }
   // For a record that shares the fate of an earlier one, whatever room there is now.
   ClassQueue* queue_as_before(const Record& record, std::uint8_t tos, bool was_queued) {
@@ -87,6 +88,7 @@ class DataLink {
   std::size_t take_incomplete() { return std::exchange(incomplete_, 0); }
 
   const LinkSession& session() const { return *session_; }
+  unsigned lane() const { return own_lane_.number; }
   const LinkKeys& keys() const { return keys_; }
 
  private:
@@ -160,6 +162,7 @@ class DataLink {
   void report_buffers(std::size_t bytes);
 
   LinkContext& context_;
+  SendingLane own_lane_;
   LinkFigures& figures_;
   std::shared_ptr<const LinkSession> session_;
   LinkKeys keys_;

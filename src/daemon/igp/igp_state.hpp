@@ -35,7 +35,8 @@ struct IgpState {
   std::size_t without_number = 0;
   AddressRun spare;
   std::set<PortNumber> with_spare_sources;
-  std::set<IpPrefix> moved;  // Of this router's prefixes.
+  std::set<PortNumber> too_narrow;  // Rule I13.
+  std::set<IpPrefix> moved;         // Of this router's prefixes.
 };
 
 void log_changes(const IgpState& before, const IgpState& after);
