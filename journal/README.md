@@ -229,6 +229,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [The advertised prefixes disagreed with Linux, and watching cost a core](bug-edge-disagrees-with-linux.md)
 - [An encrypted link carried on through other routers' devices](bug-encrypted-link-runs-through-the-network.md)
 - [A link in an encrypting tunnel ran through the network](bug-encrypting-tunnel-enters-the-device.md)
+- [A child process reordered the workers' sockets](bug-child-reorders-sockets.md)
 - [A router with a default route admits forged sources](bug-forged-sources-at-a-default-route.md)
 - [A border whose two processes stopped together kept drawing traffic](bug-frozen-service-draws-traffic.md)
 - [FRR kept a border that died within 5 s of FRR's start](bug-frr-keeps-a-border-that-dies-early.md)

@@ -46,7 +46,7 @@ Its 1.8 s would end the sessions in a stall of 2 s. By TCP's retry times, a time
 The 1.5 s first counted from when the owner was given up. An independent trial then lost 2.3 to 2.5 s when a dual-homed customer's edge crashed, which is past the promise. They now count from when its links are suspect beyond doubt, and the same trial lost 1.85 to 1.97 s.
 Other routers so sit out a stall of 1.8 s, and the stalled one 2.3 s. A longer stall cannot be told from a crash.
 
-A stop that was no restart lost 1.5 to 1.7 s in that trial, against at most 0.15 on 0.10.0. systemd can send the two different signals, so `SIGINT` now means a stop. The border withdraws its single addresses as it drains, which needs nothing new on the wire, and fences the others' at once.
+A stop that was no restart lost 1.5 to 1.7 s in that trial, against at most 0.15 on 0.10.0. systemd can send the two different signals, so `SIGINT` now means a stop. The border withdraws its single addresses as it drains, which needs nothing new on the wire, and fences the others' at once. Three stops of the edge then lost 5 to 15 ms beside BIRD, and 65 to 70 beside FRR.
 
 ## What the copy had also done
 

@@ -4,4 +4,4 @@
 
 **Cause.** The steering program picks a socket by its place in the order of binding. Each worker bound one socket to learn its buffer's size, closed it, and bound its own. Meanwhile another thread was starting `plantain-watch`, and that child held a copy of the closed socket for a moment. When Linux then took it out of the group, it moved the last socket to its place.
 
-**Fix.** A socket that shares its port is kept. The watcher is first started on the thread that goes on to make the sockets, since a port's very first one must still be closed and bound again.
+**Fix.** A socket that shares its port is kept. The watcher is first started on the thread that goes on to make the sockets, since a port's very first one must still be closed and bound again. After that, 160 runs of 160 passed.

@@ -165,7 +165,8 @@ TEST_F(SteadyHostRoutes, TheTimeForWhichAnOwnerWasSuspectCountsTowardsItsRemoval
 TEST_F(SteadyHostRoutes, AnAddressGoesAtOnceOnlyIfItsOwnerWithdrawsItWhileDrained) {
   EXPECT_EQ(metric_after(0s), 10);
   const std::array claim{OwnedPrefix{net("10.0.0.2/32"), RouterId{2}}};
-  for (const GroupStates groups : {GroupStates{}, {.last_resort = true, .starting = true}, {.last_resort = true}}) {
+  for (const GroupStates groups :
+       {GroupStates{}, {.last_resort = true, .starting = true}, {.last_resort = true}}) {
     set_standing({.groups = groups});
     prefixes = prefixes.changed({}, claim);
     EXPECT_EQ(metric_after(1s), groups.last_resort && !groups.starting ? 0 : 10);

@@ -39,9 +39,10 @@ void SteadyRoutes::review(const IpPrefix& prefix, Instant now) {
   }
   Route& route = present->second;
   if (!wanted) {
-    // A network that its owner has withdrawn is left to shorter routes at once. So is an address of one that is leaving.
+    // A network that its owner has withdrawn is left to shorter routes at once. So is an address of one that
+    // is leaving.
     const bool is_meant = wanted_.has_started() && wanted_.can_reach(route.owner) &&
-        (!is_single_address(prefix) || wanted_.is_drained(route.owner));
+                          (!is_single_address(prefix) || wanted_.is_drained(route.owner));
     if (!is_meant && !has_lasted(prefix, std::nullopt, now)) return;
     routes_.erase(present);
   } else if (wanted->owner != RouterId::kNone && wanted->owner != route.owner) {
