@@ -46,6 +46,8 @@ Its 1.8 s would end the sessions in a stall of 2 s. By TCP's retry times, a time
 The 1.5 s first counted from when the owner was given up. An independent trial then lost 2.3 to 2.5 s when a dual-homed customer's edge crashed, which is past the promise. They now count from when its links are suspect beyond doubt, and the same trial lost 1.85 to 1.97 s.
 Other routers so sit out a stall of 1.8 s, and the stalled one 2.3 s. A longer stall cannot be told from a crash.
 
+A stop that was no restart lost 1.5 to 1.7 s in that trial, against at most 0.15 on 0.10.0. systemd can send the two different signals, so `SIGINT` now means a stop. The border withdraws its single addresses as it drains, which needs nothing new on the wire, and fences the others' at once. Three stops of the edge then lost 5 to 15 ms beside BIRD, and 65 to 70 beside FRR.
+
 ## What the copy had also done
 
 | Need | Options | Chosen |
@@ -62,11 +64,11 @@ The same trial found that a default route added by hand to `advertise_table` wen
 | | 0.10.0 | Now |
 | --- | --- | --- |
 | Route changes at a restart, crash or stall, of 200,000 | up to 364,000 | 0, with BIRD and FRR |
-| Memory beside 1.45 million routes | 268 MiB | 16.4 MiB |
-| Until a restarted border serves them | 4 to 243 s | 0.57 s, under 5,000 changes a second, in one run |
-| Packets lost at a cut exit, of 1,000 a second | 0 to 3 | 0 to 2; with daemons and 200,000 routes, 8 and 2 |
+| Memory beside 1.45 million routes | 268 MiB | 16.5 MiB |
+| Until a restarted border serves them | 4 to 243 s | 0.57 and 0.05 s, under 5,000 changes a second |
+| Packets lost at a cut exit, of 1,000 a second | 0 to 3 | 0 to 6; with 200,000 routes, 8 and 18 beside BIRD, 2 and 5 beside FRR |
 | The same, if the exit's own interfaces are shut down; ten cuts, side by side | 1 to 5, and four of 50 to 86 | 0 to 6. In other runs 0 to 1, and four of 24 to 28 |
-| The exit stalls | 0.8 to 1 s | 22 to 58 packets |
+| The exit stalls | 0.8 to 1 s | 22 to 74 packets |
 
 The cuts that lose 24 are Linux's. It reports a lost carrier at most once a second for the whole kernel, unless the interface rests on one with another index, and all the tests' namespaces share that timer. The far end heard 110 to 180 ms late, so the cut was a silent one. With other indexes, ten cuts lost 0 to 6.
 A real host is late only for a second link within a second. Asking for each carrier every few milliseconds takes the kernel's lock for routes, and was not built.
@@ -75,7 +77,7 @@ Before the keeper was merged, an exit's restart lost 1 or 2 of 600 fragmented pi
 
 ## What it costs
 
-- A customer's backup circuit takes over after 1.5 to 2 s, since its first router may only be restarting. 0.10.0 took 0.9 to 1.2 s at a crash, and up to 0.15 s at a stop.
+- A customer's backup circuit takes over 1.9 to 2 s after a crash, since its first router may only be restarting. 0.10.0 took 0.9 to 1.2 s.
 - A link whose far end only a shorter route reaches needs that route in the table `default`. The router used to copy hidden routes for it.
 - A dead exit's packets follow the flooded prefixes, and no longer the next route in BGP's table. BIRD and FRR write only their best, so that was nearly always a default route too.
 
