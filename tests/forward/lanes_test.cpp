@@ -116,10 +116,10 @@ TEST(Lanes, AnyTwoEndsHaveOneForEachWorkerOfEither) {
         ASSERT_EQ(lanes.count, more);
         ASSERT_LE(lanes.first + lanes.count, kLanes);
         ASSERT_EQ(agree_lanes(RouterId(id), more, RouterId{1}, fewer).first, lanes.first);
-        std::set<std::pair<unsigned, unsigned>> source_ports;
+        std::set<std::pair<unsigned, unsigned>> places;
         for (unsigned lane = lanes.first; lane < lanes.first + more; ++lane)
-          source_ports.emplace(lane % fewer, lanes.place_of(lane, fewer));
-        ASSERT_EQ(source_ports.size(), more);
+          places.emplace(lane % fewer, lanes.place_of(lane, fewer));
+        ASSERT_EQ(places.size(), more);
       }
     }
   }

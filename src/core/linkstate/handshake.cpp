@@ -23,7 +23,7 @@ void Handshake::draw_nonce() {
 }
 
 Hello Handshake::make(HelloStage stage, const Hello& echoed, Instant now) const {
-  // Through a NAT all lanes share a port, and Linux would join the datagrams of one worker's.
+  // Through a NAT all workers share a port, and their hop limits tell only them apart.
   const std::uint8_t workers = port_.roams ? 0 : shell_.workers();
   return {
       .stage = stage,

@@ -1,8 +1,8 @@
 #include "runtime/udp/udp_underlay.hpp"
 
-#include <system_error>
 #include <utility>
 
+#include "core/wire/datagram.hpp"
 #include "runtime/base/capture_settings.hpp"
 
 namespace plantain {
@@ -33,10 +33,7 @@ SocketGroup open_inlet(Inlet inlet, unsigned worker, const DataPlaneSettings& se
 
 UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoCounters& counters,
                          UnderlaySender::SizeListener on_smaller_size)
-    : settings_(settings),
-      counters_(counters),
-      on_smaller_size_(on_smaller_size),
-      inlets_{open_inlet(Inlet::kOrdinary, worker, settings, counters),
+    : inlets_{open_inlet(Inlet::kOrdinary, worker, settings, counters),
               open_inlet(Inlet::kExpedited, worker, settings, counters)},
       own_source_port_(source_port_for(worker, settings)),
       sender_(own_source_port_ ? *own_source_port_ : socket_, counters, on_smaller_size, settings.udp_gso,
@@ -51,26 +48,6 @@ UdpUnderlay::UdpUnderlay(const DataPlaneSettings& settings, unsigned worker, IoC
   if (!settings.tun && !settings.is_beside_igp) return;
   socket_.set_mark(kLinkMark);
   if (own_source_port_) own_source_port_->set_mark(kLinkMark);
-}
-
-UdpUnderlay::FurtherLane::FurtherLane(const UdpUnderlay& underlay)
-    : port({underlay.settings_.listen.address, 0}, {underlay.settings_.socket_buffer_bytes}),
-      sender(port, underlay.counters_, underlay.on_smaller_size_, underlay.settings_.udp_gso,
-             strand_ports_of_each(kLanes), underlay.settings_.strand_sources) {
-  port.set_mark(underlay.socket_.mark());
-}
-
-void UdpUnderlay::send(const Burst& burst) {
-  if (burst.crosses_nat) return data_port_sender_.send(burst);
-  (burst.lane_place == 0 ? sender_ : sender_of_further_lane(burst.lane_place)).send(burst);
-}
-
-// While the host gives no more sockets, the lanes share a port, and what Linux joins wrongly is repaired.
-UnderlaySender& UdpUnderlay::sender_of_further_lane(unsigned place) try {
-  if (!further_lanes_[place]) further_lanes_[place] = std::make_unique<FurtherLane>(*this);
-  return further_lanes_[place]->sender;
-} catch (const std::system_error&) {
-  return sender_;
 }
 
 // The kernel would join two lanes' datagrams, and give both to the first one's worker.

@@ -11,6 +11,9 @@ namespace {
 
 // A route or a device can change, so segmentation is tried again after this many bursts.
 constexpr std::uint8_t kBurstsBetweenTries = 255;
+// A worker's lanes share its ports, which is all that a firewall may admit. A receiver would join their
+// datagrams and give them to one worker, unless their hop limits differ. No host's default is near this.
+constexpr int kFurtherLanesHopLimit = 96;
 
 // EIO: the device cannot checksum, or IPsec applies. EINVAL or EMSGSIZE: a segment exceeds the route's MTU.
 bool refuses_segmentation(int error) {
@@ -52,14 +55,17 @@ UdpSocket* UnderlaySender::socket_of(Strand strand) try {
 // What waits in a device's queue, or for a neighbour's address, counts against its socket. So a link that
 // finds the shared socket full moves to one of its own, where no other link can crowd it out.
 int UnderlaySender::send_part(const Burst& burst, ByteView bytes, std::size_t segment_size) {
+  const int hop_limit =
+      burst.lane_place == 0 ? 0 : kFurtherLanesHopLimit + static_cast<int>(burst.lane_place);
   if (burst.crosses_nat) return socket_.send(burst.to, bytes, segment_size);
   if (UdpSocket* const socket = socket_of(burst.strand)) {
     const Destination to = sources_ ? sources_->destination_of(burst) : burst.to;
-    if (const int error = socket->send(to, bytes, segment_size); error != EAGAIN) return error;
+    if (const int error = socket->send(to, bytes, segment_size, hop_limit); error != EAGAIN) return error;
   }
   std::unique_ptr<SocketGroup>& own = own_sockets_[raw(burst.port)];
   if (!own) {
-    if (const int error = socket_.send(burst.to, bytes, segment_size); error != EAGAIN) return error;
+    if (const int error = socket_.send(burst.to, bytes, segment_size, hop_limit); error != EAGAIN)
+      return error;
     try {
       own = std::make_unique<SocketGroup>(Endpoint{socket_.local_endpoint().address, 0},
                                           GroupOptions{kSocketBufferBytes});
@@ -68,7 +74,7 @@ int UnderlaySender::send_part(const Burst& burst, ByteView bytes, std::size_t se
       return error.code().value();
     }
   }
-  return own->send(burst.to, bytes, segment_size);
+  return own->send(burst.to, bytes, segment_size, hop_limit);
 }
 
 void UnderlaySender::handle_refusal(const Burst& burst) {

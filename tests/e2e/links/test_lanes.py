@@ -1,5 +1,6 @@
 """A link uses all the workers of either end (rule L15)."""
 import select
+import socket
 
 import pytest
 
@@ -7,28 +8,30 @@ from customers import Customer, Relay
 from routers import PORT, wait_for
 
 DATA_CHANNEL, FIRST_DATA_KIND, LANES = 2, 64, 16
+IP_RECVTTL = 12
 
 
 class Watcher(Relay):
-    """Notes the lane and the source port of each data datagram from `a`."""
+    """Notes the lane, source port and hop limit of each data datagram from `a`."""
 
     def __init__(self, a, b):
         self.sources = set()
         super().__init__(a, b)
+        self.as_b[DATA_CHANNEL].setsockopt(socket.SOL_IP, IP_RECVTTL, 1)
 
     def step(self):
         for ready in select.select(self.as_a + self.as_b, [], [], 0.05)[0]:
-            datagram, (_, port) = ready.recvfrom(65535)
+            datagram, notes, _, (_, port) = ready.recvmsg(65535, 64)
             channel = ready.getsockname()[1] - PORT
             if ready in self.as_a:
                 self.as_b[channel].sendto(datagram, (self.a_host, PORT + channel))
                 continue
             if channel == DATA_CHANNEL and datagram[1] >= FIRST_DATA_KIND:
-                self.sources.add((datagram[1] % LANES, port))
+                self.sources.add((datagram[1] % LANES, port, notes[0][2][0]))
             self.send_as_a(channel, datagram)
 
 
-def lanes_and_ports(network, a, b):
+def sources_of_data(network, a, b):
     """Of 200 hosts' packets, which must all arrive both ways."""
     line = Watcher(a, b)
     network.start()
@@ -42,10 +45,11 @@ def lanes_and_ports(network, a, b):
     return line.sources
 
 
-def test_one_worker_reaches_each_of_four_from_a_port_of_its_own(network):
-    sources = lanes_and_ports(network, network.add("a"), network.add("b", workers=4))
-    assert {lane % 4 for lane, _ in sources} == {0, 1, 2, 3}
-    assert len({port for _, port in sources}) == len(sources) == 4
+def test_one_worker_reaches_each_of_four_from_its_usual_port(network):
+    sources = sources_of_data(network, network.add("a"), network.add("b", workers=4))
+    assert {lane % 4 for lane, _, _ in sources} == {0, 1, 2, 3}
+    assert {port for _, port, _ in sources} == {PORT + DATA_CHANNEL}
+    assert len({hop_limit for _, _, hop_limit in sources}) == len(sources) == 4, "or Linux would join them"
 
 
 @pytest.mark.parametrize("workers", [(1, 4), (4, 1)])
@@ -53,4 +57,4 @@ def test_one_worker_reaches_each_of_four_from_a_port_of_its_own(network):
 def test_a_neighbor_of_0_10_0_keeps_a_lane_for_each_sending_worker(network, released, workers, old):
     routers = [network.add(name, workers=count) for name, count in zip("ab", workers)]
     routers[old].bin_dir = released("0.10.0")
-    assert len(lanes_and_ports(network, *routers)) == 1
+    assert len(sources_of_data(network, *routers)) == 1
