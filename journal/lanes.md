@@ -1,0 +1,44 @@
+# Lanes agreed in the hello
+
+**The problem.** Linux hands a lane to the worker whose number it equals, and a link had one lane for each of its sender's workers, chosen by the routers' ids. Four one-worker neighbours with ids equal modulo 4 kept one of a hub's four workers busy.
+
+| Option | Verdict |
+| --- | --- |
+| At least four lanes on every link | A prototype lost 13% of TCP between one-worker routers, which gain nothing. |
+| Steering by port as well as lane | It evens a hub's load, but one link still reaches one worker. Not built. |
+| Handing packets to other workers in user space | A copy and a wake-up for each batch. Not built. |
+| One `DataLink` that sends on several lanes | Its monitor, witness and grants all assume one. Not built. |
+| **A `DataLink` for each lane, and as many as the larger end has workers** | The rules for several workers already share a link's pace and evidence. Equal ends are as they were. |
+
+The lanes are consecutive and do not wrap, or with counts such as 4 and 5 some worker would have none. Both ends use the same ones, so acknowledgements still ride on data.
+Each router salts the hash that deals flows. Otherwise all that reached one of two workers would take one of its two lanes to a router of four.
+
+**A wrong turn.** Each lane first left from its own port, to keep Linux from joining two lanes' datagrams. A firewall that admits only the usual port would then have taken down a link that 0.10.0 carried.
+Lanes now differ in their hop limits instead, as a roaming end's do. A card's receive queues still get a port for each sending worker, and [strands](one-port-over-a-lag.md) when one of them lags.
+
+## Figures
+
+32 virtual EPYC threads, with 0.10.0 and this in turn, three runs of a second each: median (range). The hypervisor took a tenth or more in the third pair. These were taken with a port for each lane.
+The hub's neighbours sent each packet twelve times, since they could not otherwise fill it. No run reordered a packet, and five of 24 in transit were short of 28 to 526 when the count ended.
+
+| | 0.10.0 | Now | |
+| --- | --- | --- | --- |
+| IMIX in transit, millions a second: one worker | 2.35 (1.72-2.47) | 2.45 (2.22-2.46) | |
+| Four, whose neighbours' ids collide | 2.14 (2.05-2.52) | 5.88 (5.77-6.80) | 2.7x |
+| Four, whose ids do not | 5.95 (5.76-6.74) | 5.94 (5.80-6.14) | |
+| Eight, whose ids collide | 2.26 (2.06-2.28) | 10.3 (9.8-10.6) | 4.2x one worker |
+| IMIX at the edge, thousands a second: one worker into four | 233 (226-234) | 551 (517-584) | 2.4x |
+| TCP, Gbit/s: one worker at each edge | 6.1 (5.0-6.6) | 5.8 (4.4-6.0) | |
+| Eight | 39.2 (38.9-39.7) | 36.0 (34.9-39.3) | 6.2x one worker |
+| One into four | 5.7 (5.7-6.0) | **4.6** (3.2-4.8) | 0.8x |
+
+**The roofline** is the workers' number times one worker's rate. In transit every worker is busy, and each carries 1.5 million of four and 1.3 of eight, where one alone carries 2.45. 0.10.0 falls as far with four, so lanes are not the cause.
+The workers were pinned to consecutive threads, which may share cores; that was not checked.
+
+**The cost.** TCP from one worker into four is limited by its ingress, which now feeds four receivers and hears from four. We did not find which of those costs the fifth.
+
+## Sixteen reordered packets
+
+One run of a hub with `capacity_mbps` had delivered 16 packets out of order. We stopped one neighbour of 0.10.0's hub for 0, 30, 80 or 200 ms, twice each with and without that setting, on four crowded cores.
+Five of the 16 runs reordered packets, three of them without the setting. Each of the five had overflowed a link's socket, and none of the seven that overflowed nothing reordered any.
+So the cause is a stall, in which a socket drops a burst that the link then repairs, [late](../docs/limits.md). With eight copies of each packet, 16 are about one burst. That run's own counters were not kept.
