@@ -19,7 +19,7 @@ Lanes now differ in their hop limits instead, as a roaming end's do. A card's re
 ## Figures
 
 32 virtual EPYC threads, with 0.10.0 and this in turn, three runs of a second each: median (range). The hypervisor took a tenth or more in the third pair. These were taken with a port for each lane.
-The hub's neighbours sent each packet twelve times, since they could not otherwise fill it. No run reordered a packet, and five of 24 in transit were short of 28 to 526 when the count ended.
+The hub's neighbours sent each packet twelve times, since they could not otherwise fill it. No run reordered a packet, but two of each version's twelve in transit lost some: 28 and 52, and now 177 and 526. Their cause was not recorded.
 
 | | 0.10.0 | Now | |
 | --- | --- | --- | --- |
@@ -40,5 +40,5 @@ The workers were pinned to consecutive threads, which may share cores; that was 
 ## Sixteen reordered packets
 
 One run of a hub with `capacity_mbps` had delivered 16 packets out of order. We stopped one neighbour of 0.10.0's hub for 0, 30, 80 or 200 ms, twice each with and without that setting, on four crowded cores.
-Five of the 16 runs reordered packets, three of them without the setting. Each of the five had overflowed a link's socket, and none of the seven that overflowed nothing reordered any.
-So the cause is a stall, in which a socket drops a burst that the link then repairs, [late](../docs/limits.md). With eight copies of each packet, 16 are about one burst. That run's own counters were not kept.
+Five of the 16 runs reordered packets, three of them without the setting. Each of the five had overflowed a link's socket, and none of the eight that overflowed nothing reordered any.
+So the likely cause is a stall, in which a socket drops a burst that the link then repairs, [late](../docs/limits.md). With eight copies of each packet, 16 are about one burst. That run's own counters were not kept.
