@@ -7,12 +7,12 @@ import pytest
 from customers import Customer, Relay
 from routers import PORT, wait_for
 
-DATA_CHANNEL, FIRST_DATA_KIND, LANES = 2, 64, 16
+DATA_CHANNEL, LANES = 2, 16
 IP_RECVTTL = 12
 
 
 class Watcher(Relay):
-    """Notes the lane, source port and hop limit of each data datagram from `a`."""
+    """Notes the lane, source port and hop limit of each customer's packet from `a`."""
 
     def __init__(self, a, b):
         self.sources = set()
@@ -26,7 +26,7 @@ class Watcher(Relay):
             if ready in self.as_a:
                 self.as_b[channel].sendto(datagram, (self.a_host, PORT + channel))
                 continue
-            if channel == DATA_CHANNEL and datagram[1] >= FIRST_DATA_KIND:
+            if b"<customer>" in datagram:
                 self.sources.add((datagram[1] % LANES, port, notes[0][2][0]))
             self.send_as_a(channel, datagram)
 
@@ -39,9 +39,9 @@ def sources_of_data(network, a, b):
     for sender, receiver in (near, far), (far, near):
         for first in range(2, 202, 20):
             for host in range(first, first + 20):
-                sender.send(receiver.address, b"%d" % host, source=f"10.{sender.router.number}.0.{host}")
+                sender.send(receiver.address, b"<customer>", source=f"10.{sender.router.number}.0.{host}")
             wait_for(lambda: len(receiver.received) == first + 18, "the packets")
-    assert a.counter("data_rejected", "wrong_worker") == b.counter("data_rejected", "wrong_worker") == 0
+    assert [router.counter("data_rejected", "wrong_worker") for router in (a, b)] == [0, 0]
     return line.sources
 
 
