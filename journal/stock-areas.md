@@ -10,5 +10,5 @@
 
 Plantain's own graph stays flat, so nothing outside `core/igp` and its agent knows of areas.
 
-**Left.** While one border's `plantaind` is down, or of 0.10.0, the area's carried traffic takes the others, though the IGP would use that one too. The same holds for a border that is reached only by a LAN.
+**Left.** While one border's `plantaind` is down, or of 0.10.0, the area's carried traffic takes the others, though the IGP would use that one too. To part the area from the rest then would also do so when a border dies, which is when the second path is wanted. The same holds for a border that is reached only by a LAN.
 An outer area's summaries are read at each change, and the cost of that in a large network has not been measured. IS-IS's levels are as they were.

@@ -47,6 +47,16 @@ TEST_F(FluidBundle, SharesFollowStatedRatesOnlyIfAllAreStated) {
   EXPECT_NEAR(first_share(), 0.1, 0.005);
 }
 
+TEST_F(FluidBundle, AShortStallMovesNoFlows) {
+  rates[0] = readings[0].stated_rate = readings[1].stated_rate = 10e6;
+  offer(10e6, 1s);
+  readings[0].queued_bytes = readings[0].undelivered_bytes = 400e3;
+  offer(10e6, 100ms);
+  readings[0].queued_bytes = readings[0].undelivered_bytes = 0;
+  offer(10e6, 1s);
+  EXPECT_EQ(first_share(), 0.5);
+}
+
 TEST_F(FluidBundle, AnOverloadLeavesSharesByTheRates) {
   offer(15e6, 5s);
   EXPECT_NEAR(first_share(), 1.0 / 11, 0.02);
