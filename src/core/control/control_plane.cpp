@@ -18,6 +18,7 @@
 #include "core/control/topology/route_keeper.hpp"
 #include "core/linkstate/link_state.hpp"
 #include "core/policy/delay_reporter.hpp"
+#include "core/wire/features.hpp"
 
 namespace plantain {
 namespace {
@@ -67,6 +68,7 @@ struct ControlPlane::Parts {
   std::optional<LinkReading> reading_to_price(const PortSettings& port) {
     if (advisor.is_last_resort(port.number)) return std::nullopt;
     LinkReading reading = reading_of(shell.link_figures(port.number), port.capacity_mbps);
+    reading.is_lossy = advisor.is_out_for_loss(port.number);
     for (const GraphPtr& graph : {views.latest(), views.settled()}) {
       const EdgeIndex edge = graph->shape->edge_at({table->self, port.number});
       reading.is_lossy |=
@@ -244,11 +246,14 @@ void ControlPlane::withdraw_groups(const GroupSet& groups) {
 
 void ControlPlane::retire(RouterId router) { parts_->link_state.retire(router); }
 
+void ControlPlane::announce_stop(Duration longest_wait) { parts_->link_state.announce_stop(longest_wait); }
+
 void ControlPlane::leave(Instant now) { parts_->link_state.leave(now); }
 
 void ControlPlane::advance(Instant now) {
   Parts& parts = *parts_;
   parts.link_state.hesitate(parts.builder.alarms().hesitation(installed_graph().modes.size(), now));
+  parts.link_state.allow_accusations((parts.views.latest()->features & kHeedsAccusations) != 0);
   parts.price_links(now);
   const LinkState::News news = parts.link_state.advance(now);
   parts.shell.flush_sends();
@@ -266,10 +271,11 @@ void ControlPlane::advance(Instant now) {
   parts.doubts.advance(now);
   const OrderedViews::Moves moves = parts.views.advance(settings().timers, parts.link_state.is_stub(), now);
   const bool has_changed_reach = parts.routes.follow(parts.views, moves, now);
-  const auto is_nearly_cut_off = [&routes = *parts.routes.table()](RouterId router) {
-    return reaches(routes, router) && routes[raw(router)].distance >= kSuspectPenalty;
+  const auto last_resort_to = [&routes = *parts.routes.table()](RouterId router) {
+    const bool is_nearly_cut_off = reaches(routes, router) && routes[raw(router)].distance >= kSuspectPenalty;
+    return is_nearly_cut_off ? routes[raw(router)].port : PortNumber::kNone;
   };
-  parts.link_state.review_spared(has_changed_reach, is_nearly_cut_off, now);
+  parts.link_state.review_spared(has_changed_reach, last_resort_to, now);
   parts.doubts_cut_off = parts.doubts.table() && (parts.doubts_cut_off || has_changed_reach);
   parts.routes.hope(parts.doubts.table() != nullptr);
   parts.prefixes.note_lacked(parts.link_state.overflow().lacked());
@@ -304,6 +310,14 @@ std::vector<PortReport> ControlPlane::ports() const {
   return reports;
 }
 
+std::vector<PortNumber> ControlPlane::ports_last_drained() const {
+  std::vector<PortNumber> numbers;
+  for (const auto& [number, port] : parts_->link_state.ports()) {
+    if (port->was_drained()) numbers.push_back(number);
+  }
+  return numbers;
+}
+
 const Database& ControlPlane::database() const { return parts_->link_state.database(); }
 
 void ControlPlane::for_each_advert(const std::function<void(const Advert&)>& visit) const {
@@ -320,6 +334,8 @@ bool ControlPlane::is_idle() const {
          parts.prefixes.is_idle() && !parts.link_state.group_states().starting &&
          (!parts.own_paths || parts.own_paths->is_idle());
 }
+
+bool ControlPlane::is_stub() const { return parts_->link_state.is_stub(); }
 
 bool ControlPlane::has_duplicate_id(Instant now) const { return parts_->link_state.has_duplicate_id(now); }
 

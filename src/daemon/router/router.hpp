@@ -72,6 +72,7 @@ class Router final : private ControlShell {
   }
   void follow(PortNumber port, const Endpoint& to) override { sockets_.follow(port, to); }
   void fill_random(MutableByteView bytes) override;
+  unsigned workers() const override { return data_.workers(); }
   void reserve_sequence(Sequence limit) override;
   void report(const LinkStateEvent& event) override;
   void will_store(const Advert& advert) override { recorder_.will_store(advert, now_); }
@@ -87,6 +88,7 @@ class Router final : private ControlShell {
 
   void take_turn(const std::function<void()>& on_hangup);
   void watch_workers();
+  void choose_slice();
   void read_datagrams(Poller::Sources ready, bool at_beat);
   void pace_strangers(bool were_read);
   void read_pulses();
@@ -126,6 +128,7 @@ class Router final : private ControlShell {
   Prober prober_{data_};
   StateFolder& state_;
   std::optional<RouterSettings> unpresumed_;
+  std::vector<PortNumber> last_drained_;  // By the neighbours' word, while the disk does not answer.
   Recorder recorder_;
   StandbyWatch standby_{data_};
   PolicyLog policy_log_;
@@ -136,6 +139,8 @@ class Router final : private ControlShell {
   Histogram beat_lateness_;
   Duration workers_lateness_{};
   Instant overdue_since_ = kNever;
+  Instant last_late_ = Instant::min();
+  Duration slice_{};
   std::function<void(const LinkStateEvent&)> on_event_;
   std::function<void()> on_turn_end_;
   std::shared_ptr<const RouteTable> published_routes_;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/wire/accusations.hpp"
 #include "core/wire/control_message.hpp"
 #include "lab/daemon/stock_routing.hpp"
 #include "lab/sim/draws.hpp"
@@ -79,6 +80,7 @@ void Process::run_control() {
 void Process::handle_signals(Instant now) {
   if (std::exchange(stop_signalled_, false) && !stop_) {
     stop_.emplace(control_->settings().timers, fabric_.now());
+    control_->announce_stop(stop_->longest_wait());
     reload_signalled_ = true;
   }
   if (std::exchange(reload_signalled_, false)) {
@@ -112,12 +114,15 @@ void Process::run_data() {
   forwarder_.set_time(fabric_.now() + clock_lead_);
   install_due_table();
   for (const PortNumber port : std::exchange(links_to_check_, {})) forwarder_.check_link(port);
-  for (const Datagram& datagram : fabric_.read(router_, Channel::kData)) forwarder_.receive(datagram.bytes);
+  std::vector<Datagram>& arrived = fabric_.read(router_, Channel::kData);
+  const Instant read_on =
+      surroundings_.read_data ? surroundings_.read_data(router_, arrived, forwarder_) : kNever;
+  for (const Datagram& datagram : arrived) forwarder_.receive(datagram.bytes);
   for (Datagram& packet : fabric_.read_customers(router_)) forwarder_.inject(packet.bytes);
   const Instant due = forwarder_.advance();
   const Instant new_ports = ports_due_ > fabric_.now() ? ports_due_ : kNever;
-  fabric_.sleep(router_, Thread::kData, std::min(due == kNever ? kNever : due - clock_lead_, new_ports),
-                fabric_.now());
+  fabric_.sleep(router_, Thread::kData,
+                std::min({due == kNever ? kNever : due - clock_lead_, new_ports, read_on}), fabric_.now());
 }
 
 void Process::install_due_table() {
@@ -149,6 +154,13 @@ void Process::report(const LinkStateEvent& event) {
 }
 
 Advert Process::copy_to_keep(const Advert& advert) {
+  for (const Accusation& each : accusations_in(advert)) {
+    if (advert.key().origin != router_id(router_) && each.router != router_id(router_)) continue;
+    in_order([this, accused = each.router] {
+      for (const PortSettings& port : surroundings_.settings_of(router_index(accused)).ports)
+        surroundings_.troubled_ports.note_accusation({accused, port.number}, fabric_.now());
+    });
+  }
   Originals& originals = surroundings_.originals;
   const std::uint32_t key = KeyRange::number_of(advert.key());
   if (advert.key().origin == router_id(router_))
