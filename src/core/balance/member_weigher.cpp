@@ -28,8 +28,9 @@ constexpr Duration kDoublingTime = 30s;
 }  // namespace
 
 void MemberWeigher::Member::note(const LinkReading& reading, Instant now) {
-  const Count count{now, reading.delivered_bytes, reading.undelivered_bytes + reading.refused_bytes,
-                    reading.refused_bytes};
+  const Count count{
+      now, reading.delivered_bytes, reading.undelivered_bytes + reading.refused_bytes, reading.refused_bytes,
+      reading.stated_rate > 0 && reading.queued_bytes > 0.01 * reading.stated_rate + 2 * kUsualDatagram};
   if (reading.stated_rate != stated_rate)
     *this = {.stated_rate = reading.stated_rate, .rate = reading.stated_rate};
   const Count before = std::exchange(last, count);
@@ -43,8 +44,7 @@ void MemberWeigher::Member::note(const LinkReading& reading, Instant now) {
   delivered = (count.delivered - from.delivered) / seconds;
   offered = delivered + (count.missed - from.missed) / seconds;
 
-  if (count.refused > before.refused || reading.waits_for_pace ||
-      (stated_rate > 0 && reading.queued_bytes > 0.01 * stated_rate + 2 * kUsualDatagram)) {
+  if (count.refused > before.refused || reading.waits_for_pace || (count.has_queue && before.has_queue)) {
     full_at = now;
     ++full_readings;
     if (is_losing() || full_readings >= kReadingsToBeFull) rate = reading.rate > 0 ? reading.rate : delivered;
@@ -61,7 +61,7 @@ bool MemberWeigher::Member::is_losing() const {
 
 double MemberWeigher::relief_for(Member& member, Members all, Instant now) {
   const bool is_losing = member.is_losing();
-  if (member.full_at != now || member.rate <= 0 || member.offered < 0.9 * member.delivered ||
+  if (member.full_at != now || member.rate <= 0 || member.offered <= 0.9 * member.delivered ||
       (!is_losing && member.full_readings < kReadingsToBeFull))
     return 1;
   const bool are_stated = std::ranges::all_of(all, [](const Member* each) { return each->stated_rate > 0; });

@@ -29,6 +29,7 @@ class MemberWeigher {
     double delivered = 0;
     double missed = 0;  // Refused, queued, on its way or given up.
     double refused = 0;
+    bool has_queue = false;  // Behind its stated rate. A stall gives one too, for a moment.
   };
 
   struct Member {

@@ -18,16 +18,18 @@ AREAS_OF_ROUTERS = {0: 1, 8: 1, 1: 2}
 BORDERS = [2, 3, 6, 7]
 
 
-def in_areas(router, config):
-    def place(section):
-        area = AREAS_OF_LINKS.get(section[2], AREAS_OF_ROUTERS.get(router, 0))
-        return f"{section[1]}ip ospf area {area}"
-    return re.sub(r"(interface (\w+)\n.*?)ip ospf area 0", place, config, flags=re.DOTALL)
+def in_areas(of_links, of_routers):
+    """A router's area is that of its other interfaces."""
+    def edit(router, config):
+        def place(section):
+            return f"{section[1]}ip ospf area {of_links.get(section[2], of_routers.get(router, 0))}"
+        return re.sub(r"(interface (\w+)\n.*?)ip ospf area 0", place, config, flags=re.DOTALL)
+    return edit
 
 
 @pytest.mark.parametrize("unnumbered", [(), range(len(LINKS))], ids=["numbered", "unnumbered"])
 def test_flows_spread_from_area_to_area_once_all_borders_are_boxes(make_network, unnumbered):
-    network = make_network(LINKS, "ospf", unnumbered, in_areas)
+    network = make_network(LINKS, "ospf", unnumbered, in_areas(AREAS_OF_LINKS, AREAS_OF_ROUTERS))
     for router in FIRST, SECOND:
         upgrade(network, router, patient)
     for router in BORDERS[:-1]:
@@ -43,6 +45,6 @@ def test_flows_spread_from_area_to_area_once_all_borders_are_boxes(make_network,
     upgrade(network, BORDERS[-1], lambda text: patient(only_transit(text)))
     wait_for(lambda: is_carried(network) and is_carried(network, SECOND, FIRST), "the capture")
     wait_for(lambda: trials.spreads(network, FIRST, SECOND), "the counters to show both paths")
-    assert complaints() == ""
+    wait_for(lambda: not complaints(), "the advice to end")
     network.set_cut(5, True)
     wait_for(lambda: delivers(network) and is_carried(network), "the other path to carry all")

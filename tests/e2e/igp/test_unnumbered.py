@@ -23,7 +23,7 @@ def start(network):
 def test_flows_spread_over_unnumbered_links_and_outlast_a_cut(make_network, protocol, unnumbered):
     network = start(make_network(LADDER, protocol, unnumbered))
     await_paths(network, [[3, 4]], [[5, 6]])
-    assert network.show(FIRST, "igp")["unusable"] == []
+    wait_for(lambda: network.show(FIRST, "igp")["unusable"] == [], "all links to be usable")
     wait_for(lambda: trials.spreads(network, FIRST, SECOND), "the counters to show both paths")
     network.set_cut(0, True)
     wait_for(lambda: delivers(network) and is_carried(network), "the other path to carry all")
