@@ -52,4 +52,4 @@ While strands lose, a queue of 60 ms takes no packet of a flow with over an eigh
 | 2.5 Mbit/s | 43 to 57% | 98.5 to 100% | 82% | 30 to 34% | 28% |
 | 4 | From 70% | 99.2 to 100% | 86% | 65 to 81% | 44% |
 
-The expected failure on real routers passes too.
+On real routers with links of 2.5, 0 to 24 of the 64 small flows lost anything in 24 runs, at most 2.7% of their packets. Once, on starved cores, all 64 did.

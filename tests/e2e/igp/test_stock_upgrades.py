@@ -66,7 +66,8 @@ def start(make_network):
 def way_of_customers(network, to=SECOND):
     far, near = (stock.customer_address(stock.CARRIED, router) for router in (to, FIRST))
     question = f"ip -j route get {far} from {near} iif cust1"
-    return json.loads(network.run_in(FIRST, question))[0]["dev"]
+    with contextlib.suppress(subprocess.CalledProcessError):  # There is no route yet.
+        return json.loads(network.run_in(FIRST, question))[0]["dev"]
 
 
 def only_transit(text):
@@ -136,7 +137,8 @@ def test_a_large_flow_that_fills_one_equal_link_costs_other_flows_less_than_with
     assert sum(number not in small.delays for number in range(1000, 2500)) < 0.08 * 1500
 
 
-def test_a_large_flow_that_fills_one_of_four_equal_links_spares_most_other_flows(start):
+@pytest.mark.big
+def test_a_large_flow_that_fills_one_of_four_equal_links_spares_most_other_flows(calm_host, start):
     """The large one has 8 Mbit/s, and the 64 others 4 in all. The IGP alone would hurt a quarter of those."""
     network = start([(3, 4, 10)] * 4 + [(1, 3, 10), (4, 2, 10)])
     for link in range(4):
