@@ -162,7 +162,7 @@ TEST_F(HeardRoute, MayGoRoundAnAlarmThatItSkipped) {
   EXPECT_EQ(violations(), 0);
 }
 
-// Rule L15. c's own link to d is dear, so it is a default route only while b is lost.
+// Rule L16. c's own link to d is dear, so it is a default route only while b is lost.
 class AccusedRoute : public HeardRoute {
  protected:
   AccusedRoute() {

@@ -1,4 +1,4 @@
-// Rule L15, on the database of one router.
+// Rule L16, on the database of one router.
 #include <gmock/gmock.h>
 
 #include "core/control/topology/graph_builder.hpp"

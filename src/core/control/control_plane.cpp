@@ -6,9 +6,9 @@
 #include "core/balance/load_reporter.hpp"
 #include "core/control/prefixes/prefix_keeper.hpp"
 #include "core/control/prefixes/start_watch.hpp"
+#include "core/control/steering/bundle_keeper.hpp"
 #include "core/control/steering/link_advisor.hpp"
 #include "core/control/steering/own_paths.hpp"
-#include "core/control/topology/bundle_keeper.hpp"
 #include "core/control/topology/doubt_list.hpp"
 #include "core/control/topology/failure_list.hpp"
 #include "core/control/topology/graph_builder.hpp"
@@ -68,6 +68,7 @@ struct ControlPlane::Parts {
   std::optional<LinkReading> reading_to_price(const PortSettings& port) {
     if (advisor.is_last_resort(port.number)) return std::nullopt;
     LinkReading reading = reading_of(shell.link_figures(port.number), port.capacity_mbps);
+    reading.is_lossy = advisor.is_out_for_loss(port.number);
     for (const GraphPtr& graph : {views.latest(), views.settled()}) {
       const EdgeIndex edge = graph->shape->edge_at({table->self, port.number});
       reading.is_lossy |=
@@ -85,11 +86,14 @@ struct ControlPlane::Parts {
     };
     const bool has_delays = own_delays.advance(link_state.settings(), delays.are_wanted(), round_trip, now);
     link_state.measure_delays(delays.are_wanted());
-    if (!has_loads && !has_news && !has_delays && !has_moves_to_report()) return;
+    const bool has_weights = bundles.weigh(
+        link_state.settings(), [this](PortNumber port) { return shell.link_figures(port); }, now);
+    if (!has_loads && !has_news && !has_delays && !has_weights && !has_moves_to_report()) return;
     AdvertContent content = encode_load_report(load.report());
     add_overrun_report(content, advisor.report());
     if (own_paths) add_move_notice(content, reported_moves = own_paths->move_notice());
     add_delay_report(content, own_delays.report());
+    add_member_weights(content, bundles.weights());
     link_state.report_load(std::move(content));
   }
 
@@ -242,6 +246,8 @@ void ControlPlane::withdraw_groups(const GroupSet& groups) {
 
 void ControlPlane::retire(RouterId router) { parts_->link_state.retire(router); }
 
+void ControlPlane::announce_stop(Duration longest_wait) { parts_->link_state.announce_stop(longest_wait); }
+
 void ControlPlane::leave(Instant now) { parts_->link_state.leave(now); }
 
 void ControlPlane::advance(Instant now) {
@@ -302,6 +308,14 @@ std::vector<PortReport> ControlPlane::ports() const {
   std::vector<PortReport> reports;
   for (const auto& [number, port] : parts_->link_state.ports()) reports.push_back(port->report());
   return reports;
+}
+
+std::vector<PortNumber> ControlPlane::ports_last_drained() const {
+  std::vector<PortNumber> numbers;
+  for (const auto& [number, port] : parts_->link_state.ports()) {
+    if (port->was_drained()) numbers.push_back(number);
+  }
+  return numbers;
 }
 
 const Database& ControlPlane::database() const { return parts_->link_state.database(); }

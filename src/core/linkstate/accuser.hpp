@@ -1,4 +1,4 @@
-// Decides which neighbours this router's advertisement says are lost (rule L15).
+// Decides which neighbours this router's advertisement says are lost (rule L16).
 #pragma once
 
 #include <vector>

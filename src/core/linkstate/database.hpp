@@ -24,7 +24,7 @@ class Database {
   bool is_news(AdvertKey key, AdvertVersion version) const;
   // What the far end says of a link that `router` lists, if it lists the same link (rule T1).
   std::optional<AdvertLink> listed_back(RouterId router, const AdvertLink& link) const;
-  // Rule L15. A router is lost from when it is accused until it answers.
+  // Rule L16. A router is lost from when it is accused until it answers.
   const absl::btree_set<RouterId>& lost() const { return lost_; }
   // Answered or not.
   bool is_accused(RouterId router) const;

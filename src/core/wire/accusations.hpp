@@ -1,4 +1,4 @@
-// One router's word that another is lost, which stands for the alarms of all its neighbours (rule L15).
+// One router's word that another is lost, which stands for the alarms of all its neighbours (rule L16).
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -19,7 +19,7 @@ inline constexpr std::uint32_t kBaseFeatures = 0x1f;
 // Its bundles share flows (rule T13). It needs no other router, and only tells `show flow`.
 inline constexpr std::uint32_t kSharesBundles = 1 << 9;
 
-// It takes all links of a router that is accused for suspect (rule L15).
+// It takes all links of a router that is accused for suspect (rule L16).
 inline constexpr std::uint32_t kHeedsAccusations = 1 << 10;
 
 // Of this release.

@@ -50,6 +50,15 @@ std::vector<IpPrefix> devices_prefixes(const RouterConfig& config) {
   return covered;
 }
 
+// With the addresses that its datagrams bear.
+TunnelPort without_aliases(TunnelPort port, const IpPrefix& markers) {
+  auto& [near, far] = port.tunnel.ends;
+  port.address = on_the_wire(port.address, near.router, markers);
+  far.address.address = on_the_wire(far.address.address, far.router, markers);
+  if (port.far_end) port.far_end->address = on_the_wire(port.far_end->address, far.router, markers);
+  return port;
+}
+
 }  // namespace
 
 IgpAgent::IgpAgent(const RouterConfig& config, Listener listener)
@@ -78,6 +87,14 @@ void IgpAgent::note_routes(std::shared_ptr<const RouteTable> routes) {
   thread_.wake();
 }
 
+void IgpAgent::note_loads(const LoadReport& loads) {
+  std::set<PortNumber> full;
+  for (const LinkPrice& link : loads) {
+    if (link.is_full) full.insert(link.port);
+  }
+  new_full_ports_.put(std::move(full));
+}
+
 void IgpAgent::show_life(Duration workers_overdue, Instant now) {
   // Early, if the thread is awake anyway.
   if (now < renew_at_ - kRenewalInterval / 4) return;
@@ -98,6 +115,7 @@ StepThread::Rest IgpAgent::step() {
   if (now >= poll_at_) {
     follow_igp(now);
     follow_prefixes();
+    follow_loads(now);
   }
   const std::span<const ReceivedMessage> messages = socket_.receive(batch_);
   for (const ReceivedMessage& message : messages) {
@@ -111,7 +129,9 @@ StepThread::Rest IgpAgent::step() {
   const bool has_new_ports = ports_->take_news();
   if (has_new_ports) probes_.follow(ports_->ports());
   const std::vector<SourceProbes::Probe> probes = probes_.advance(state_.spare, now);
-  if (probes_.take_news() || has_new_ports || state_.moved != published_.moved) publish();
+  if (probes_.take_news() || has_new_ports || state_.moved != published_.moved ||
+      state_.is_detour != published_.is_detour)
+    publish();
   for (const TunnelPorts::Outgoing& each : outgoing) send(each, each.introduction.from);
   for (const SourceProbes::Probe& probe : probes) send(probe, probe.source);
   if (messages.size() == batch_.capacity()) return {now + kRestFromFlood};
@@ -120,9 +140,12 @@ StepThread::Rest IgpAgent::step() {
 
 void IgpAgent::send(const TunnelPorts::Outgoing& outgoing, const IpAddress& source) {
   const auto& [introduction, interface] = outgoing;
-  const Endpoint to{introduction.to, static_cast<std::uint16_t>(state_.udp_port + kIntroductionPortOffset)};
+  const IpPrefix& markers = state_.config.markers;
+  const Endpoint to{on_the_wire(introduction.to, introduction.receiver, markers),
+                    static_cast<std::uint16_t>(state_.udp_port + kIntroductionPortOffset)};
   if (const unsigned index = ::if_nametoindex(interface.c_str()))
-    socket_.send({to, {source, index}}, encode_introduction(introduction, keys_.front()));
+    socket_.send({to, {on_the_wire(source, self_, markers), index}},
+                 encode_introduction(introduction, keys_.front()));
 }
 
 void IgpAgent::take_order(Instant now) {
@@ -140,44 +163,50 @@ void IgpAgent::take_routes(Instant now) {
   const auto news = new_routes_.take();
   if (!news) return;
   routes_ = std::move(*news);
-  if (!state_.map || now < may_poll_early_at_ || absent_from(*state_.map) == choice_.absent) return;
+  if (!state_.map || now < may_poll_early_at_ || absent() == choice_.absent) return;
   poll_at_ = now;
   may_poll_early_at_ = now + kPollInterval;
 }
 
-std::set<RouterId> IgpAgent::absent_from(const IgpMap& map) const {
+std::set<RouterId> IgpAgent::absent() const {
   std::set<RouterId> absent;
-  for (const auto& [id, node] : map.upgraded()) {
-    const bool answers = routes_ && reaches(*routes_, id) && (*routes_)[raw(id)].distance < kSuspectPenalty;
-    if (id != self_ && !answers) absent.insert(id);
+  for (const IgpMap* const map : reader_.maps()) {
+    for (const auto& [id, node] : map->upgraded()) {
+      const bool answers = routes_ && reaches(*routes_, id) && (*routes_)[raw(id)].distance < kSuspectPenalty;
+      if (id != self_ && !answers) absent.insert(id);
+    }
   }
   return absent;
 }
 
-IgpAgent::Choice IgpAgent::choose_on(const std::shared_ptr<const IgpMap>& map) {
-  Choice choice{map, absent_from(*map), map->unusable()};
-  for (const std::string& area : reader_.other_areas())
-    choice.unusable.push_back(fmt::format("{} is left out, since tunnels keep to {}", area, map->area()));
-  choice.tunnels =
-      host_.locate(own_tunnels(*map, reader_.preferred_level(), choice.absent, self_), choice.unusable);
-  fit_to_interfaces(choice.tunnels, *map,
-                    [](const std::string& name) { return ::if_nametoindex(name.c_str()); });
+IgpAgent::Choice IgpAgent::choose_on(const std::shared_ptr<const IgpMap>& first_map) {
+  Choice choice{first_map, absent(), reader_.unjoined()};
+  std::vector<Tunnel> wanted;
+  for (const IgpMap* const map : reader_.maps()) {
+    std::ranges::copy(map->unusable(), std::back_inserter(choice.unusable));
+    std::ranges::move(own_tunnels(*map, reader_.preferred_level(), choice.absent, self_),
+                      std::back_inserter(wanted));
+  }
+  choice.tunnels = host_.locate(wanted, reader_.aliased_links(), choice.unusable);
+  for (const IgpMap* const map : reader_.maps())
+    fit_to_interfaces(choice.tunnels, *map,
+                      [](const std::string& name) { return ::if_nametoindex(name.c_str()); });
   return choice;
 }
 
 void IgpAgent::follow_igp(Instant now) try {
   poll_at_ = now + kPollInterval;
   const std::shared_ptr<const IgpMap> map = reader_.read(now);
-  const bool is_outdated = map != choice_.map || absent_from(*map) != choice_.absent;
+  const bool is_outdated = map != choice_.map || absent() != choice_.absent;
   if (!is_outdated && state_.map && now < keep_host_at_) return;
   keep_host_at_ = now + kHostInterval;
   const bool has_news = is_outdated || host_.has_new_addresses();
   if (has_news) choice_ = choose_on(map);
   host_.keep();
-  host_.find_backbone(*map, self_, state_.config.markers);
+  host_.find_backbone(reader_.maps(), self_, state_.config.markers);
   if (!has_news && state_.map) return;
   if (std::exchange(state_.map, map) != map) {
-    state_.is_detour = std::make_shared<DetourTest>(IgpDetours(*map, self_));
+    state_.is_detour = nullptr;
     state_.spare = spare_addresses(state_.config.markers, *map);
   }
   state_.unusable = choice_.unusable;
@@ -201,9 +230,27 @@ void IgpAgent::follow_prefixes() try {
   spdlog::debug("igp: {}", error.what());
 }
 
+void IgpAgent::follow_loads(Instant now) {
+  if (const auto news = new_full_ports_.take()) full_ports_ = std::move(*news);
+  if (!state_.map) return;
+  state_.too_narrow = narrow_.review(state_.ports, state_.with_spare_sources, full_ports_, now);
+  std::set<RouterId> behind;
+  for (std::size_t id = 0; routes_ && !state_.too_narrow.empty() && id < routes_->size(); ++id) {
+    if (state_.too_narrow.contains((*routes_)[id].port)) behind.insert(static_cast<RouterId>(id));
+  }
+  if (std::exchange(behind_narrow_, behind) == behind && state_.is_detour) return;
+  std::vector<IgpDetours> detours;
+  for (const IgpMap* const map : reader_.maps()) detours.emplace_back(*map, self_);
+  state_.is_detour = std::make_shared<DetourTest>([detours, behind](const IpPrefix& prefix, RouterId owner) {
+    return behind.contains(owner) ||
+           std::ranges::any_of(detours, [&](const IgpDetours& each) { return each(prefix, owner); });
+  });
+}
+
 void IgpAgent::publish() {
   state_.with_spare_sources = probes_.passing();
   state_.ports = ports_->ports();
+  for (TunnelPort& port : state_.ports) port = without_aliases(std::move(port), state_.config.markers);
   state_.without_number = ports_->without_number();
   listener_(std::make_shared<const IgpState>(state_));
   log_changes(std::exchange(published_, state_), state_);

@@ -168,6 +168,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   watch_workers();
   succession_.keep(customers_.device().get(), data_.all_read_until(), now_);
   if (igp_agent_) igp_agent_->show_life(data_.overdue(now_), now_);
+  if (igp_agent_ && at_beat) igp_agent_->note_loads(plane_.load_report());
   underlay_.begin_turn(now_, at_beat);
   read_datagrams(ready, at_beat);
   if (ready == 0 && now_ < std::min(plane_.next_wake(), next_look)) return sockets_.flush();
@@ -181,6 +182,10 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   if (const std::optional<std::set<Drain>> drains = state_.advance(now_)) {
     change_settings(with_drains(settings(), *drains));
     forget_lifted_drains();
+  }
+  if (state_.is_unread() && last_drained_ != plane_.ports_last_drained()) {
+    last_drained_ = plane_.ports_last_drained();
+    change_settings(settings());
   }
   plane_.advance(now_);
   data_.note_digest(plane_.database_digest());
@@ -314,7 +319,7 @@ void Router::begin_stopping() {
     return;
   }
   spdlog::info("draining before stopping");
-  stop_.emplace(settings().timers, now_);
+  plane_.announce_stop(stop_.emplace(settings().timers, now_).longest_wait());
   publish(plane_.table());
   change_settings(settings());
 }
@@ -351,6 +356,9 @@ RouterSettings Router::with_presumed_drains(RouterSettings settings) {
   unpresumed_ = state_.is_unread() ? std::optional(settings) : std::nullopt;
   settings.drained |= state_.is_unknown(Drain::kRouter);
   settings.prefixes_drained |= state_.is_unknown(Drain::kPrefixes);
+  for (PortSettings& port : settings.ports)
+    port.drained |=
+        state_.is_unknown(drain_of(port.number)) && std::ranges::count(last_drained_, port.number) != 0;
   return settings;
 }
 

@@ -39,11 +39,11 @@ class Advertised {
   // Its position among those.
   std::optional<std::size_t> position_of(AdvertKey key, AdvertVersion version) const;
 
-  // Rule L15: from each accusation until its answer.
+  // Rule L16: from each accusation until its answer.
   const std::multimap<RouterIndex, std::pair<Duration, Duration>>& times_lost() const { return times_lost_; }
 
   // The rest is about the time from `from` to `to`. A link is up while both ends say so, and
-  // neither is lost (rule L15).
+  // neither is lost (rule L16).
   bool was_up_throughout(LinkIndex link, Duration from, Duration to) const;
   bool may_have_been_up(LinkIndex link, Duration from, Duration to) const;
   bool status_changed(LinkIndex link, Duration from, Duration to) const;

@@ -110,7 +110,7 @@ HeardViews::Versions HeardViews::versions_in(const Period& period, RouterIndex o
   return all.subspan(oldest.second, newest.second - oldest.second + 1);
 }
 
-// Rule L15: by router. An accusation counts against the version that it names, or once, as a missed alarm.
+// Rule L16: by router. An accusation counts against the version that it names, or once, as a missed alarm.
 std::vector<bool> HeardViews::lost_in(const Period& period) const {
   std::vector<bool> lost(evidence_.topology.routers().size());
   for (RouterIndex accuser = 0; accuser < lost.size(); ++accuser) {

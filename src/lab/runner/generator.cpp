@@ -1,7 +1,6 @@
 #include "lab/runner/generator.hpp"
 
 #include <algorithm>
-#include <map>
 #include <thread>
 
 #include "lab/runner/bundles.hpp"
@@ -17,6 +16,9 @@ constexpr Duration kNotedLag = 50ms;
 constexpr Duration kFlushInterval = 1s;
 // Larger bundles would be slow for the kernel to allocate, and are no cheaper to read.
 constexpr std::size_t kLargestBundle = 30'000;
+// A datagram costs as much as thirty packets. So on a full host, a source waits until it has a few.
+constexpr double kPacketsWorthADatagram = 4;
+constexpr Duration kLongestThrift = 16ms;
 
 struct Cursor {
   std::uint64_t next_id;
@@ -27,6 +29,7 @@ struct Cursor {
 struct Source {
   Endpoint access;
   std::vector<Cursor> cursors;
+  Duration thrift{};  // The least time between its bundles on a full host.
   Duration next_send{};
 };
 
@@ -34,15 +37,21 @@ class Generator {
  public:
   Generator(const TrafficJob& job, Instant zero)
       : job_(job), zero_(zero), socket_({{IpFamily::kV4, {127, 0, 0, 1}}, 0}), log_(job.logs) {
-    for (const RouterIndex router : job.routers) sources_[router].access = job.placement.access(router);
+    std::vector<std::vector<Cursor>> cursors(job.scenario.modes.size());
+    std::vector<double> pps(cursors.size(), 1);
     const Duration joined = std::max(elapsed(), Duration{});
     const TrafficSettings& traffic = job.scenario.traffic;
     for (std::size_t index = 0; index < job.model.streams().size(); ++index) {
       const Stream& stream = job.model.streams()[index];
-      const auto source = sources_.find(stream.source);
-      if (source == sources_.end()) continue;
       const std::uint64_t first = packet_id(index, job.model.count_due(index, joined));
-      source->second.cursors.push_back({first, job.model.due(first), is_watched(stream, traffic)});
+      cursors[stream.source].push_back({first, job.model.due(first), is_watched(stream, traffic)});
+      pps[stream.source] += stream.pps;
+    }
+    // Capacities are scaled for the bundles that an idle host makes.
+    const Duration longest = job.scenario.capacity ? 0s : kLongestThrift;
+    for (const RouterIndex router : job.routers) {
+      sources_.push_back({job.placement.access(router), cursors[router],
+                          std::min(from_seconds(kPacketsWorthADatagram / pps[router]), longest)});
     }
   }
 
@@ -51,7 +60,7 @@ class Generator {
     Duration next_flush{};
     for (Duration round = elapsed(); round < end; round = elapsed()) {
       Duration next = end;
-      for (auto& [router, source] : sources_) {
+      for (Source& source : sources_) {
         if (source.next_send <= round) send_due(source);
         next = std::min(next, source.next_send);
       }
@@ -60,9 +69,10 @@ class Generator {
         log_.flush();
         next_flush = round + kFlushInterval;
       }
-      std::this_thread::sleep_until(zero_ + std::max(next, round + kShortestGeneratorSleep));
+      const Duration shortest = job_.tally.is_host_full ? shortest_sleep_if_full_ : kShortestGeneratorSleep;
+      std::this_thread::sleep_until(zero_ + std::max(next, round + shortest));
     }
-    for (auto& [router, source] : sources_) send_due(source);
+    for (Source& source : sources_) send_due(source);
     job_.tally.sent += sent_;
     report_skip();
     log_.flush();
@@ -82,6 +92,7 @@ class Generator {
       source.next_send =
           std::min(source.next_send, cursor.due + (cursor.watched ? Duration{} : job_.fitting.bundle_wait));
     }
+    if (job_.tally.is_host_full) source.next_send = std::max(source.next_send, time + source.thrift);
     send_bundle(source);
   }
 
@@ -102,7 +113,7 @@ class Generator {
   }
 
   void report_skip() {
-    if (skip_.to > 0s) job_.tally.note_skip(std::exchange(skip_, {}));
+    if (skip_.to > 0s) job_.tally.skips.note(std::exchange(skip_, {}));
   }
 
   void add_packet(const Source& source, const Cursor& cursor, Duration time) {
@@ -126,11 +137,12 @@ class Generator {
   Instant zero_;
   UdpSocket socket_;
   SentWriter log_;
-  std::map<RouterIndex, Source> sources_;
+  std::vector<Source> sources_;
   Bytes bundle_ = Bytes(kLargestBundle);
   std::size_t used_ = 0;
   std::uint64_t sent_ = 0;
-  Standstill skip_;
+  Spell skip_;
+  Duration shortest_sleep_if_full_ = job_.scenario.capacity ? kShortestGeneratorSleep : 1ms;
 };
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""One neighbour's word takes all links of a lost router out of use, until it answers (rule L15)."""
+"""One neighbour's word takes all links of a lost router out of use, until it answers (rule L16)."""
 import signal
 
 from routers import wait_for

@@ -1,4 +1,4 @@
-// A router's death is one piece of news (rules L15 and F6).
+// A router's death is one piece of news (rules L16 and F6).
 #include <gtest/gtest.h>
 
 #include "core/linkstate/database.hpp"

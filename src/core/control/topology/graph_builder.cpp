@@ -107,7 +107,7 @@ void GraphBuilder::read(AdvertKey key, Instant now) {
   }
 }
 
-// Rule L15. One that is answered before this router hears of it is an alarm that it has missed (rule R10).
+// Rule L16. One that is answered before this router hears of it is an alarm that it has missed (rule R10).
 void GraphBuilder::read_accusations(const Advert& first_part) {
   const GraphShape& shape = *graph_.shape;
   const auto for_each_edge = [&](RouterId router, const auto& act) {
