@@ -9,7 +9,7 @@ Among 420 real routers a crash took 3.2 s of control CPU. That starved workers, 
 
 | | |
 | --- | --- |
-| **An accusation** (L15) | One neighbour names the router and the version of its advertisement. All its links are then suspect, so the other alarms change nothing, and ride the beats. |
+| **An accusation** (L16) | One neighbour names the router and the version of its advertisement. All its links are then suspect, so the other alarms change nothing, and ride the beats. |
 | **Withdrawals gather** (F6) | Each used to wake everybody, since it might be the last. Now it wakes only the route to the dead router, which leads to a neighbour that still lists it. Whoever has them all floods them once. |
 | **A stub gives way** | Its control thread takes a slice of 30 ms, which Linux runs after the workers' shorter ones. It takes the short one back while it or its workers are late. |
 
