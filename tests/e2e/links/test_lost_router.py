@@ -9,8 +9,8 @@ PATIENT = {"suspect_ms": 20_000, "dead_ms": 30_000}
 
 def pause_the_hub(network, programs_of_b=None):
     """Only a and b will soon suspect it. c reaches d by way of it."""
-    hub, a, b = (network.add(name, timers=QUICK) for name in ("hub", "a", "b"))
-    c, d = (network.add(name, timers=PATIENT) for name in "cd")
+    a, b = (network.add(name, timers=QUICK) for name in "ab")
+    hub, c, d = (network.add(name, timers=PATIENT) for name in ("hub", "c", "d"))
     b.bin_dir = programs_of_b
     for spoke in a, b, c, d:
         network.link(spoke, hub, cost=1)
@@ -33,5 +33,6 @@ def test_routes_leave_a_lost_router_by_links_that_nobody_has_suspected_and_retur
 def test_beside_a_router_that_would_not_understand_each_link_speaks_for_itself(network, released):
     hub, a, b, c, d = pause_the_hub(network, released("0.10.0"))
     wait_for(lambda: c.route_to(a) == ["c", "b"], "both alarms to arrive", timeout=15)
-    assert c.route_to(d) == ["c", "hub"] and b.route_to(hub) == ["b", "c"]
+    wait_for(lambda: b.route_to(hub) == ["b", "c"], "the old router to hear of both", timeout=15)
+    assert c.route_to(d) == ["c", "hub"]
     hub.process.send_signal(signal.SIGCONT)
