@@ -34,6 +34,17 @@ class LosingLink : public ::testing::Test {
   Instant now_{1h};
 };
 
+TEST_F(LosingLink, IsFloodedOnlyByTrafficThatIsNewAndDoesNotEase) {
+  run(5s, 3);
+  run(500ms, 9);
+  EXPECT_TRUE(link.meter.gauge.is_flooded());
+  run(500ms, 6.5);
+  EXPECT_FALSE(link.meter.gauge.is_flooded());
+  run(1s, 4.9);
+  run(500ms, 9);
+  EXPECT_FALSE(link.meter.gauge.is_flooded());
+}
+
 TEST_F(LosingLink, SaysHowMuchMoreItDeliversThanBefore) {
   EXPECT_EQ(run(5s, 3), 0);
   run(500ms, 9);

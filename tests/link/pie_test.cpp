@@ -32,6 +32,8 @@ class GuardedQueue {
     return dropped;
   }
 
+  void gather(std::size_t packets) { queued_ += packets * kPacket; }
+
   int light_dropped = 0;
 
  private:
@@ -62,6 +64,15 @@ TEST(Pie, SparesLightFlowsAndDropsFromTheOthers) {
   const int dropped = queue.offer(1.2, 5s, 1);
   EXPECT_GE(dropped, kLeastDropped);
   EXPECT_LE(dropped, 1000);
+  EXPECT_EQ(queue.light_dropped, 0);
+}
+
+// As after an overshoot of TCP.
+TEST(Pie, SparesLightFlowsWhileItDropsAllOthers) {
+  GuardedQueue queue;
+  queue.offer(0.9, 100ms);
+  queue.gather(500);
+  EXPECT_GT(queue.offer(1, 300ms, 1), 250);
   EXPECT_EQ(queue.light_dropped, 0);
 }
 

@@ -21,6 +21,9 @@ void DeliveryLog::note(const LinkReading& reading, Instant now) {
     samples_.clear();
   samples_.push_back({now, reading});
   unbroken_ = std::min(unbroken_ + 1, samples_.size());
+  if (samples_.size() < 2) return;
+  samples_.back().delivered = rate_of(&LinkReading::delivered_bytes, 1);
+  samples_.back().received = rate_of(&LinkReading::received_bytes, 1);
 }
 
 double DeliveryLog::rate_of(double LinkReading::*bytes, std::size_t span, std::size_t ago) const {
@@ -30,11 +33,11 @@ double DeliveryLog::rate_of(double LinkReading::*bytes, std::size_t span, std::s
   return (last.reading.*bytes - first.reading.*bytes) / ((last.at - first.at) / 1.0s);
 }
 
-double DeliveryLog::median_of(double LinkReading::*bytes, std::size_t span, double above,
+double DeliveryLog::median_of(double Sample::*rate, std::size_t span, double above,
                               std::size_t least_count) const {
   absl::InlinedVector<double, kLength> rates;
   for (std::size_t ago = 0; ago < span; ++ago) {
-    if (const double rate = rate_of(bytes, 1, ago); rate > above) rates.push_back(rate);
+    if (sample(ago).*rate > above) rates.push_back(sample(ago).*rate);
   }
   const std::size_t rank = std::max(rates.size() / 2 + 1, least_count);
   if (rates.size() < rank) return 0;
@@ -46,8 +49,7 @@ double DeliveryLog::median_of(double LinkReading::*bytes, std::size_t span, doub
 // A stall lowers the mean alone, and answers that come in bunches the median.
 Carriage DeliveryLog::carriage(std::size_t span) const {
   const double lost = rate_of(&LinkReading::refused_bytes, span) + rate_of(&LinkReading::queued_bytes, span);
-  return {std::max(rate_of(&LinkReading::delivered_bytes, span),
-                   median_of(&LinkReading::delivered_bytes, span, -1, 0)),
+  return {std::max(rate_of(&LinkReading::delivered_bytes, span), median_of(&Sample::delivered, span, -1, 0)),
           std::max(lost, 0.0)};
 }
 
@@ -71,7 +73,7 @@ bool DeliveryLog::mostly_delivers_with(std::size_t span, bool (*condition)(const
   if (!covers(span)) return false;
   std::size_t count = 0;
   for (std::size_t ago = 0; ago < span; ++ago)
-    count += condition(sample(ago).reading) && rate_of(&LinkReading::delivered_bytes, 1, ago) > 0 ? 1 : 0;
+    count += condition(sample(ago).reading) && sample(ago).delivered > 0 ? 1 : 0;
   return count >= span - span / 3;
 }
 
@@ -118,12 +120,11 @@ double DeliveryLog::best_glance(std::size_t span) const {
 }
 
 double DeliveryLog::usual_rate(std::size_t readings, std::size_t span) const {
-  return median_of(&LinkReading::delivered_bytes, std::min(span, samples_.size() - 1), kLeastTraffic,
-                   readings);
+  return median_of(&Sample::delivered, std::min(span, samples_.size() - 1), kLeastTraffic, readings);
 }
 
 double DeliveryLog::usual_received_rate(std::size_t readings) const {
-  return median_of(&LinkReading::received_bytes, samples_.size() - 1, kLeastTraffic, readings);
+  return median_of(&Sample::received, samples_.size() - 1, kLeastTraffic, readings);
 }
 
 double DeliveryLog::admitted_by(Instant time) const {

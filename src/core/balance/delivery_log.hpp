@@ -69,13 +69,16 @@ class DeliveryLog {
   struct Sample {
     Instant at;
     LinkReading reading;
+    // Since the sample before. Medians read these many times a reading, on every link.
+    double delivered = 0;
+    double received = 0;
   };
 
   const Sample& sample(std::size_t ago) const { return samples_[samples_.size() - 1 - ago]; }
   double rate_of(double LinkReading::*bytes, std::size_t span, std::size_t ago = 0) const;
   double admitted_by(Instant time) const;
   bool mostly_delivers_with(std::size_t span, bool (*condition)(const LinkReading&)) const;
-  double median_of(double LinkReading::*bytes, std::size_t span, double above, std::size_t least_count) const;
+  double median_of(double Sample::*rate, std::size_t span, double above, std::size_t least_count) const;
 
   boost::circular_buffer_space_optimized<Sample> samples_{kLength + 1};
   std::size_t unbroken_ = 0;  // Samples since the last silence.
