@@ -6,9 +6,9 @@
 #include "core/balance/load_reporter.hpp"
 #include "core/control/prefixes/prefix_keeper.hpp"
 #include "core/control/prefixes/start_watch.hpp"
+#include "core/control/steering/bundle_keeper.hpp"
 #include "core/control/steering/link_advisor.hpp"
 #include "core/control/steering/own_paths.hpp"
-#include "core/control/topology/bundle_keeper.hpp"
 #include "core/control/topology/doubt_list.hpp"
 #include "core/control/topology/failure_list.hpp"
 #include "core/control/topology/graph_builder.hpp"
@@ -18,6 +18,7 @@
 #include "core/control/topology/route_keeper.hpp"
 #include "core/linkstate/link_state.hpp"
 #include "core/policy/delay_reporter.hpp"
+#include "core/wire/features.hpp"
 
 namespace plantain {
 namespace {
@@ -85,11 +86,14 @@ struct ControlPlane::Parts {
     };
     const bool has_delays = own_delays.advance(link_state.settings(), delays.are_wanted(), round_trip, now);
     link_state.measure_delays(delays.are_wanted());
-    if (!has_loads && !has_news && !has_delays && !has_moves_to_report()) return;
+    const bool has_weights = bundles.weigh(
+        link_state.settings(), [this](PortNumber port) { return shell.link_figures(port); }, now);
+    if (!has_loads && !has_news && !has_delays && !has_weights && !has_moves_to_report()) return;
     AdvertContent content = encode_load_report(load.report());
     add_overrun_report(content, advisor.report());
     if (own_paths) add_move_notice(content, reported_moves = own_paths->move_notice());
     add_delay_report(content, own_delays.report());
+    add_member_weights(content, bundles.weights());
     link_state.report_load(std::move(content));
   }
 
@@ -242,11 +246,14 @@ void ControlPlane::withdraw_groups(const GroupSet& groups) {
 
 void ControlPlane::retire(RouterId router) { parts_->link_state.retire(router); }
 
+void ControlPlane::announce_stop(Duration longest_wait) { parts_->link_state.announce_stop(longest_wait); }
+
 void ControlPlane::leave(Instant now) { parts_->link_state.leave(now); }
 
 void ControlPlane::advance(Instant now) {
   Parts& parts = *parts_;
   parts.link_state.hesitate(parts.builder.alarms().hesitation(installed_graph().modes.size(), now));
+  parts.link_state.allow_accusations((parts.views.latest()->features & kHeedsAccusations) != 0);
   parts.price_links(now);
   const LinkState::News news = parts.link_state.advance(now);
   parts.shell.flush_sends();
@@ -264,10 +271,11 @@ void ControlPlane::advance(Instant now) {
   parts.doubts.advance(now);
   const OrderedViews::Moves moves = parts.views.advance(settings().timers, parts.link_state.is_stub(), now);
   const bool has_changed_reach = parts.routes.follow(parts.views, moves, now);
-  const auto is_nearly_cut_off = [&routes = *parts.routes.table()](RouterId router) {
-    return reaches(routes, router) && routes[raw(router)].distance >= kSuspectPenalty;
+  const auto last_resort_to = [&routes = *parts.routes.table()](RouterId router) {
+    const bool is_nearly_cut_off = reaches(routes, router) && routes[raw(router)].distance >= kSuspectPenalty;
+    return is_nearly_cut_off ? routes[raw(router)].port : PortNumber::kNone;
   };
-  parts.link_state.review_spared(has_changed_reach, is_nearly_cut_off, now);
+  parts.link_state.review_spared(has_changed_reach, last_resort_to, now);
   parts.doubts_cut_off = parts.doubts.table() && (parts.doubts_cut_off || has_changed_reach);
   parts.routes.hope(parts.doubts.table() != nullptr);
   parts.prefixes.note_lacked(parts.link_state.overflow().lacked());
@@ -302,6 +310,14 @@ std::vector<PortReport> ControlPlane::ports() const {
   return reports;
 }
 
+std::vector<PortNumber> ControlPlane::ports_last_drained() const {
+  std::vector<PortNumber> numbers;
+  for (const auto& [number, port] : parts_->link_state.ports()) {
+    if (port->was_drained()) numbers.push_back(number);
+  }
+  return numbers;
+}
+
 const Database& ControlPlane::database() const { return parts_->link_state.database(); }
 
 void ControlPlane::for_each_advert(const std::function<void(const Advert&)>& visit) const {
@@ -318,6 +334,8 @@ bool ControlPlane::is_idle() const {
          parts.prefixes.is_idle() && !parts.link_state.group_states().starting &&
          (!parts.own_paths || parts.own_paths->is_idle());
 }
+
+bool ControlPlane::is_stub() const { return parts_->link_state.is_stub(); }
 
 bool ControlPlane::has_duplicate_id(Instant now) const { return parts_->link_state.has_duplicate_id(now); }
 

@@ -10,7 +10,7 @@ namespace plantain {
 
 struct TunnelEnd {
   RouterId router{};
-  IpPrefix address;        // As in IgpLink.
+  IpPrefix address;        // As in IgpLink, or an alias (rule I12).
   IpPrefix next_hop;       // The same for the far end of that physical link.
   std::uint32_t cost = 1;  // Of leaving from here.
 
@@ -23,6 +23,7 @@ struct Tunnel {
   // What it may cross in either direction, each once, in the order in which it is met from the first end.
   std::vector<std::string> links;
   std::vector<std::string> stock_routers;
+  bool forks = false;  // Some stock router has several next hops for it, from the first end.
 
   bool operator==(const Tunnel&) const = default;
 };

@@ -31,6 +31,8 @@ struct ClassQueue {
   std::size_t bytes_elsewhere = 0;  // so it counts the others' queues too.
   LightFlows light_flows;           // While it is guarded.
   LightShare light_share;
+  bool spares_small_flows = false;  // Its strands lose, though the link answers.
+  LargeFlows large_flows;           // While it does.
   Turn poll_turn;
   std::uint32_t size_findings = 0;  // Those of the link that it has heeded.
 };
@@ -40,7 +42,7 @@ class LinkQueues {
   using Send =
       absl::FunctionRef<void(ClassQueue&, double most_bytes, bool closed_only, std::size_t& wire_bytes)>;
 
-  LinkQueues(LinkContext& context, const LinkSession& session);
+  LinkQueues(LinkContext& context, const LinkSession& session, unsigned lane_index);
 
   void set_capacity(double capacity) { capacity_ = capacity; }
   void limit_datagram_size(std::size_t size);
@@ -80,6 +82,7 @@ class LinkQueues {
   LinkBacklog::Total share_backlog(double rate);
 
   LinkContext& context_;
+  unsigned lane_index_;
   SharedRates rates_;
   SharedBacklog backlog_;
   PortNumber port_;
