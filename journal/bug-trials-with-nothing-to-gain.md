@@ -59,6 +59,17 @@ Three more bundles of rules changed nothing, on those and 13 harsh stories: 41 r
 - That, with cautious falls and the kept price.
 - Loss counted across lulls; a low learnt rate as a cause; the loss of links that prices fill counted as the link's own; lost polls counted between probes; passing on at the faulty link's own router.
 
+**A surge beside a shared link.** Story 1002175 lost 27% for good in 5 draws of 6. The surge got the shared link left, and then three old figures kept it out.
+
+| Change, each on top of the last | Draws that lose over 10% |
+| --- | --- |
+| Traffic is no longer taken for TCP once an heir has lost over 10% for 2.5 s | 4 of 6 |
+| An heir's earlier loss excuses nothing once its loss has halved | 2 of 6 |
+| That also lifts the bar on sharing | 0 of 6, but 4 of 25 others |
+| A shared link stays while its heir has no room | 2 of the 25 |
+
+Four of the six other stories that lasted among those 1,200 lose under 1%. In three a price falls for over 5 s before any traffic meets the shrunken link.
+
 ## Rules that were deleted
 
 Of 170 hard runs 26 lasted. Without the wait for prices after a harmful link has left and the unaware other end, 27 did, and 5% fewer packets were lost. Without the stay of a link that prices fill and the mark of a slightly graded link as shrunk, 25 did.

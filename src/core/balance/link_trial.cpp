@@ -1,6 +1,7 @@
 #include "core/balance/link_trial.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace plantain {
 namespace {
@@ -87,12 +88,18 @@ void LinkTrial::follow_baseline(const Scene& scene, Instant now) {
   if (now < last_avoided_ + kSettling / 2) return;
   baseline_.clear();
   for (const auto& [link, entry] : scene.board.links()) {
-    if (entry.fact.lost > 0 && (need_ || now - kSettling > entry.since)) baseline_[link] = entry.fact.lost;
+    if (entry.fact.lost > 0 && (need_ || now - kSettling > entry.since)) baseline_[link] = {entry.fact.lost};
   }
 }
 
 LinkTrial::Rise LinkTrial::rise_elsewhere(const Scene& scene, Instant now) {
-  for (auto& [link, lost] : baseline_) lost = std::min<double>(lost, scene.board.fact_of(link).lost);
+  for (auto& [link, former] : baseline_) {
+    const double lost = scene.board.fact_of(link).lost;
+    former.most = std::max(former.most, lost);
+    former.least = std::min(former.least, lost);
+    // The other traffic may have gone, and left only this link's. Then it may also have spoilt the sharing.
+    if (lost < former.most / 2 && std::exchange(former.least, 0) > 0) next_sharing_ = {};
+  }
   Rise rise;
   double most = 0;
   for (const auto& [link, entry] : scene.board.links()) {
@@ -103,7 +110,7 @@ LinkTrial::Rise LinkTrial::rise_elsewhere(const Scene& scene, Instant now) {
     // One that is out too has its traffic only for want of a better way, whenever its loss began.
     const bool is_stuck = now > absence_.since + kTimeForPrices && scene.map.is_out(link);
     const auto found = is_stuck || is_precaution(scene.meter) ? baseline_.end() : baseline_.find(link);
-    const double former = found != baseline_.end() ? found->second : 0;
+    const double former = found != baseline_.end() ? found->second.least : 0;
     double more = fact.lost - former;
     if (former > 0 && more < kLossCoarseness * (fact.lost + fact.delivered)) continue;
     // It was full already, and has got far more than the link ever had.
@@ -199,6 +206,10 @@ bool LinkTrial::ends_need(const Scene& scene, double lost, Instant now) {
     return false;
 
   const Overrun culprit = scene.board.fact_of(need_->culprit);
+  // Prices have failed only if they leave room unused.
+  if (need_->is_to_share && age < kLongestWait && culprit.delivered > 0 &&
+      (!culprit.is_over || culprit.room < own.lost / 2))
+    return false;
   need_->doubts_room &= culprit.is_over || absence_.was_steered;
   if (culprit.is_over && !need_->doubts_room && culprit.room > (1 + kMargin) * own.delivered) {
     if (!gauge.is_harmful() || !gauge.does_repair_hide_loss()) last_resort_wait_ = {};
@@ -236,11 +247,13 @@ void LinkTrial::leave(const Scene& scene, Losses lost_in_series, Instant now) {
   const bool had_transfers =
       !gauge.is_harmful() && lost_in_series.empty() &&
       (before.is_responsive() || before.offered() < kFallenShare * gauge.former_traffic());
-  if (had_transfers) before.lost = std::max(before.lost, gauge.former_traffic() - before.delivered);
+  const double held_back = had_transfers ? std::max(gauge.former_traffic() - before.offered(), 0.0) : 0;
+  before.lost += held_back;
   // Its other end may have moved the traffic already.
   if (gauge.is_harmful()) before.delivered = std::max(before.delivered, gauge.former_traffic() - before.lost);
   absence_ = {.before = before,
               .had_transfers = had_transfers,
+              .held_back = held_back,
               .was_harmful = gauge.is_harmful(),
               .was_steered = kin_.is_steered(scene.map),
               .saw_room = need_ && need_->has_room,
@@ -328,6 +341,12 @@ void LinkTrial::consider_returning(const Scene& scene, const Rise& rise, Instant
   if (is_precaution(scene.meter) && !Carriage{rise.offered - rise.lost, rise.lost}.is_responsive())
     return come_back(scene, rise, true, false, now);
 
+  // TCP does not go on losing so much. Prices, or its end, had taken that traffic away.
+  const Overrun culprit = scene.board.fact_of(*rise.culprit);
+  if (now - absence_.rise_since > kTimeForPrices &&
+      !Carriage{culprit.delivered, culprit.lost}.is_responsive() &&
+      std::exchange(absence_.had_transfers, false))
+    absence_.before.lost -= absence_.held_back;
   // Traffic that has filled far more room than it seemed to need had been holding back.
   if (age < kTimeForPrices && rise.taken > 2 * before.offered())
     absence_.before.lost = rise.taken - before.delivered;

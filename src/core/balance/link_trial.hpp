@@ -39,12 +39,18 @@ class LinkTrial {
   struct Absence {
     Carriage before;
     bool had_transfers = false;  // Then `before` counts what they held back as lost.
+    double held_back = 0;
     bool was_harmful = false;
     bool was_steered = false;
     bool saw_room = false;  // That is why it left.
     Instant since{-1h};
     Losses lost_in_series;  // Before it left.
     Instant rise_since = kNever;
+  };
+  // Of another link's loss, since this one was last in use.
+  struct Baseline {
+    double least = 0;
+    double most = least;
   };
   // Why it came back though it was not mended.
   struct Need {
@@ -97,8 +103,8 @@ class LinkTrial {
   TrialTurns turns_;
   Absence absence_;
   std::optional<Need> need_;
-  Losses baseline_;  // What other links lose that is none of its doing.
-  Losses unspared_;  // What links in series lost while it was out.
+  absl::btree_map<Address, Baseline> baseline_;  // What other links lose that is none of its doing.
+  Losses unspared_;                              // What links in series lost while it was out.
   Instant last_graded_{-1h};
   Instant last_avoided_{-1h};  // As failed, or as a last resort.
   Instant mended_{-1h};

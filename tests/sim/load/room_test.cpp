@@ -499,6 +499,15 @@ TEST(Room, ALossyLinkThatIsLeftAgainAsItsCutEndsReturns) {
   }
 }
 
+// A surge on the other way gets it left. Neither what that lost, nor what prices had moved, may keep it out.
+// One run in twelve still fails.
+TEST(Room, AShrunkenLinkThatWasLeftInASurgeIsMostlySharedAgain) {
+  LoadStory story = draw_story_with_room(1002175);
+  int lasting = 0;
+  for (story.seed = 1; story.seed <= 12; ++story.seed) lasting += loss_after(story, 5s, 5s) > 0.05 ? 1 : 0;
+  EXPECT_LE(lasting, 4) << to_string(story);
+}
+
 // The way round by c overflows. The third way has room, but is so long that what takes it counts as lost.
 LoadStory beside_an_overflow(std::uint8_t dscp) {
   LoadStory story = legacy(6, {{kA, kB, 10}, {kA, kC, 3}, {kC, kB}},
