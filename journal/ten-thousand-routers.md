@@ -48,3 +48,21 @@ Smaller runs are as they were.
 We hoped that this would make `x24-simulated.toml` a matter of minutes. It did not. The same scenario on 1,260 routers held every promise in 200 s of CPU and 1.7 GB, and 137 s of that were the cold start.
 Each router stores several versions of every other's advertisement, on caches that the other routers have just emptied. By the square of the size, 10,080 would take three hours of CPU and some 80 GB.
 About 450 bytes for each pair of routers are live: the database 100, the account of prefixes 120, the shape 57, the trie 50. Those are the next to shrink.
+
+## Why it still does not fit
+
+`x24-simulated.toml` has still not been run. Its like on 1,260 routers takes 176 s of CPU and 1.9 GB. A sampling heap profile, late in the cold start, found 1.4 GB live, or 860 bytes for each pair of routers.
+About 660 of those grow with the square, so 10,080 routers need 67 GB before the allocator's overhead, which was over a third.
+
+| Bytes a pair | Where | What would shrink it; none of it is built |
+| --- | --- | --- |
+| 134 | `Generations`: two B-trees by owner | A smaller account; no `optional` round a pointer |
+| 115 | `Database`: a B-tree, and part 0 again by index | An `Advert` of one pointer; part 0 only by index |
+| 92 | `GraphBuilder::reshape`: listings and costs by edge | |
+| 72 | `GraphShape`'s edges | They are the same in every router, so the simulator could share them |
+| 39 | `PrefixTrie` | Likewise |
+| about 100 | Paths, with a fifth of the routers upgraded | |
+
+Its time has no hot spot: the allocator takes 17%, and no other function 4%. Nor have drawn schedules. There 8% of the samples fell on x87 instructions, since `1.0s` is a `long double`.
+We took that for division by an infinite rate, and skipped it, along with two shared counters and a slow hash in the nonce watch.
+400 schedules then took 94 to 111 s against 95 to 116, with the same fingerprint. That is no gain, so it was dropped. Plain doubles may do better, but would change seeds' outcomes.
