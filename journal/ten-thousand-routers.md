@@ -65,4 +65,4 @@ About 660 of those grow with the square, so 10,080 routers need 67 GB before the
 
 Its time has no hot spot: the allocator takes 17%, and no other function 4%. Nor have drawn schedules. There 8% of the samples fell on x87 instructions, since `1.0s` is a `long double`.
 We took that for division by an infinite rate, and skipped it, along with two shared counters and a slow hash in the nonce watch.
-400 schedules then took 94 to 111 s against 95 to 116, with the same fingerprint. That is no gain, so it was dropped. Plain doubles may do better, but would change seeds' outcomes.
+400 schedules then took 94 to 111 s against 95 to 116, with the same fingerprint. The samples moved elsewhere, but any gain is within the noise, so it was dropped. Plain doubles may do better, but would change seeds' outcomes.
