@@ -4,6 +4,7 @@
 
 #include "core/forward/fragments.hpp"
 #include "core/forward/no_egress.hpp"
+#include "core/forward/tcp_frame.hpp"
 
 namespace plantain {
 namespace {
@@ -77,6 +78,26 @@ CustomerEdge::Awaited CustomerEdge::awaited_by(ByteView packet, RouterId egress,
   }
   const bool lacks_egress = reason == PacketDrop::kRestarting && egress == RouterId::kNone;
   return lacks_egress && is_egress_coming(table_, destination_of(packet), named_) ? kRouter : kNothing;
+}
+
+RouterId CustomerEdge::admit_frame(const TcpFrame& frame, MutableByteView bytes, RouterId named) {
+  set_named(named);
+  PrefixTable::Admission found;
+  table_.prefixes->look_up({&bytes, 1}, table_.routes_to_owners(), &found);
+  const RouterId egress = named == RouterId::kNone ? found.egress : named_egress(bytes);
+  if (!is_plain(bytes.first(frame.segment_size()), found, egress) ||
+      (table_.edge && table_.edge->deliveries().is_any_handed_back(frame)) || !lower_ttl(bytes))
+    return RouterId::kNone;
+  counters_.packets[PacketTotal::kAdmitted].add(frame.segments());
+  return egress;
+}
+
+bool CustomerEdge::register_frame(const TcpFrame& frame, Duration delay) {
+  const ByteView bytes = frame.bytes();
+  Leaving leaving{{bytes}};
+  table_.prefixes->find_owned({&bytes, 1}, &leaving.owned);
+  return (leaving.owned.destination || is_border()) && fits(bytes.first(frame.segment_size()), table_.self) &&
+         (!table_.edge || table_.edge->deliveries().add_if_fresh(frame, may_enter_here(leaving), delay));
 }
 
 bool CustomerEdge::awaits_router(ByteView packet, RouterId named) {

@@ -38,6 +38,9 @@ class CustomerEdge {
     is_lone ? admit_lone(packets, originate) : admit_several(packets, originate);
   }
 
+  // Its egress, with its TTL lowered in `bytes`. kNone, with nothing done, unless all its segments may enter.
+  RouterId admit_frame(const TcpFrame& frame, MutableByteView bytes, RouterId named);
+
   // For one that was held.
   bool awaits_router(ByteView packet, RouterId named);
   void readmit(ByteView packet, RouterId named, const Send& originate);
@@ -68,6 +71,9 @@ class CustomerEdge {
         !table_.edge || table_.edge->deliveries().add(leaving.packet, may_enter_here(leaving));
     return has_room ? PacketDrop::kNone : PacketDrop::kQueueFull;
   }
+
+  // False unless all its segments may leave here, and have been remembered.
+  bool register_frame(const TcpFrame& frame, Duration delay);
 
   // For a whole IP packet that is to leave here: it seems a copy, but its first fragment may show otherwise.
   bool awaits_first_fragment(ByteView packet, Duration delay) const {
@@ -141,15 +147,17 @@ class CustomerEdge {
   void admit_found(MutableByteView packet, PrefixTable::Admission found, bool is_back,
                    std::optional<Stamp>* stamp, Originate originate) {
     const RouterId egress = named_ == RouterId::kNone ? found.egress : named_egress(packet);
-    const bool is_plain = (found.owns_source || passes_source_check(packet)) && egress != RouterId::kNone &&
-                          fits(packet, egress) && !may_be_unroutable(packet) && !is_back &&
-                          !may_be_from_last_life(egress);
-    if (is_plain && lower_ttl(packet)) {
+    if (is_plain(packet, found, egress) && !is_back && lower_ttl(packet)) {
       counters_.packets[PacketTotal::kAdmitted].add();
       originate(packet, egress, stamp);
     } else {
       admit_with_care(packet, egress, [&](ByteView piece, RouterId to) { originate(piece, to, nullptr); });
     }
+  }
+
+  bool is_plain(ByteView packet, PrefixTable::Admission found, RouterId egress) const {
+    return (found.owns_source || passes_source_check(packet)) && egress != RouterId::kNone &&
+           fits(packet, egress) && !may_be_unroutable(packet) && !may_be_from_last_life(egress);
   }
 
   // False if it is refused.

@@ -4,8 +4,8 @@
 #include "core/forward/bundle_table.hpp"
 #include "core/forward/class_table.hpp"
 #include "core/forward/customer_edge.hpp"
-#include "core/forward/departures.hpp"
 #include "core/forward/ecn.hpp"
+#include "core/forward/egress.hpp"
 #include "core/forward/flow_sampler.hpp"
 #include "core/forward/fragment_admission.hpp"
 #include "core/forward/fragment_order.hpp"
@@ -107,7 +107,7 @@ class Forwarder::Engine {
       take_record(true, bytes, crossing);
     };
     input_wait_ = if_notable(waited);
-    departures_.begin(datagrams);
+    egress_.begin(datagrams);
     do {  // An empty one is counted too.
       const ByteView datagram = datagrams.first(std::min(segment_size, datagrams.size()));
       const StreamProgress progress = links_.receive(datagram, tos, handle, waited);
@@ -115,8 +115,7 @@ class Forwarder::Engine {
       datagrams = datagrams.subspan(datagram.size());
     } while (!datagrams.empty());
     input_wait_ = 0ns;
-    departures_.end();
-    deliver_departures();
+    egress_.end();
   }
 
   [[gnu::flatten]] void inject(MutableByteView packets, Duration waited, RouterId named) {
@@ -125,6 +124,20 @@ class Forwarder::Engine {
       originate_packet(packet, egress, kept);
     });
     input_wait_ = 0ns;
+  }
+
+  void inject_frame(MutableByteView bytes, Duration waited, RouterId named) {
+    const std::optional<TcpFrame> frame = TcpFrame::parse(bytes);
+    if (!frame) return counters_.count_drop(PacketDrop::kMalformedIp, bytes);
+    const RouterId egress = edge_.admit_frame(*frame, bytes, named);
+    if (egress == RouterId::kNone)
+      return frame->for_each_segment([&](MutableByteView segment) { inject(segment, waited, named); });
+    accounts_.count_in(PortNumber::kNone, frame->segment_size(), frame->segments());
+    counters_.demands.add(egress, frame->segments() * frame->segment_size(), frame->segments());
+    Record record{{.egress = egress, .flags = RecordHeader::kFrame}, {}, bytes};
+    record.header.add_wait(if_notable(waited));
+    begin(record);
+    pass_frame(record, *frame, {}, 0);
   }
 
   void send_probe(const Probe& probe) {
@@ -165,19 +178,88 @@ class Forwarder::Engine {
   void take_record(bool may_hold, ByteView bytes, const Crossing& crossing) {
     Record record;
     if (!parse_record(bytes, record)) return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
+    if (record.header.is_frame()) return take_frame(record, crossing);
     if (may_hold && order_.must_hold(crossing) && is_ipv4_fragment(record))
       return keep_in_order(bytes, crossing, record.header.waited * RecordHeader::kWaitedUnit);
     if (crossing.has_signal)
       record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing);
     if (record.header.kind == RecordKind::kLinkReport) return courier_.carry(record);
-    count_in(crossing.port, record.payload);
-    if (crossing.is_repair || is_long_in_fibre(record, crossing.port))
-      record.header.flags |= RecordHeader::kDelayed;
-    if (const Duration wait = crossing.repair_delay + (may_hold ? input_wait_ : 0ns); wait > 0ns)
-      record.header.add_wait(wait);
+    accounts_.count_in(crossing.port, record.payload.size());
+    note_delays(record, crossing, may_hold ? input_wait_ : 0ns);
     signal_if_due(record);
     if (is_steerable(record)) steer(record, PacketTotal::kStampedInTransit);
     forward(record, {crossing.port, Downgrade{record.header.mark}});
+  }
+
+  void note_delays(Record& record, const Crossing& crossing, Duration input_wait) const {
+    if (crossing.is_repair || is_long_in_fibre(record, crossing.port))
+      record.header.flags |= RecordHeader::kDelayed;
+    if (const Duration wait = crossing.repair_delay + input_wait; wait > 0ns) record.header.add_wait(wait);
+  }
+
+  [[gnu::noinline]] void take_frame(Record record, Crossing crossing) {
+    const std::optional<TcpFrame> frame = TcpFrame::parse(record.payload);
+    if (!frame || record.header.kind != RecordKind::kIpPacket)
+      return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
+    if (crossing.has_signal)
+      record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing) & RecordHeader::kMetEct1;
+    accounts_.count_in(crossing.port, frame->segment_size(), frame->segments());
+    note_delays(record, crossing, input_wait_);
+    pass_frame(record, *frame, {crossing.port, Downgrade{record.header.mark}},
+               crossing.is_congested ? crossing.marks : 0);
+  }
+
+  // Rule P9. It is cut at the first step that would not treat all its segments alike and at once. Until it is
+  // sent, its header has the size of a segment's. So many of them as `marks` have met congestion.
+  void pass_frame(Record& record, const TcpFrame& frame, Arrival arrival, std::size_t marks) {
+    record.header.size -= frame.bytes().size() - frame.segment_size();
+    if (signals_.picks(frame)) {
+      ++marks;
+      counters_.packets[PacketTotal::kSignalled].add();
+    }
+    if (is_steerable(record)) steer_frame(record, frame);
+    if (marks > 0 || must_wait(record, arrival)) {
+      std::size_t index = 0;
+      return frame.for_each_record(record, [&](Record& each) {
+        if (index++ < marks) each.header.flags |= RecordHeader::kCongested;
+        forward(each, arrival);
+      });
+    }
+    const RecordHeader before = record.header;
+    const Decision decision = next_hop_.decide(record);
+    accounts_.count_decision_for_rest(before, record, frame);
+    if (decision.drop != PacketDrop::kNone)
+      return frame.for_each_record(record, [&](Record& each) { route(each, arrival); });
+    if (record.header.waited == RecordHeader::kWaitedTooLong ||
+        !(is_for_this_router(decision) ? egress_.deliver_whole(record, frame, arrival)
+                                       : send_whole(record, frame, arrival, decision.port)))
+      frame.for_each_record(record, [&](Record& each) { conclude(each, arrival, decision); });
+  }
+
+  void steer_frame(Record& record, const TcpFrame& frame) {
+    if (table_.flow_sampler && class_for(record) == nullptr) {
+      for (std::size_t i = 0; i < frame.segments(); ++i) {
+        if (--packets_to_sample_ == 0) sample(record, frame.segment_size());
+      }
+    }
+    stamp(record);
+    const PacketTotal total = record.header.hops == 0 ? PacketTotal::kStamped : PacketTotal::kStampedInTransit;
+    if (!record.path_id.empty()) counters_.packets[total].add(frame.segments());
+  }
+
+  bool send_whole(Record record, const TcpFrame& frame, Arrival arrival, PortNumber port) {
+    PortNumber in_trail = port;
+    if (is_bundled(port)) std::tie(port, in_trail) = take_bundle(record, port);
+    const std::uint8_t tos = tos_of(record.payload);
+    const std::size_t size = record.header.size + frame.bytes().size() - frame.segment_size();
+    DataLink* const link = links_.at(port);
+    ClassQueue* const queue = link->queue_for_frame(tos);
+    if (queue == nullptr || is_short_of_memory_ || size + kTrailHopSize > kMaxFrameRecordSize) return false;
+    accounts_.settle_frame(record, frame, arrival, port);
+    counters_.passed_on.add(arrival.port != PortNumber::kNone ? frame.segments() : 0);
+    record.header.size = size;
+    send(record, {link, queue, {table_.self, in_trail}, {}, tos});
+    return true;
   }
 
   Duration round_trip_by(PortNumber port) const {
@@ -198,11 +280,6 @@ class Forwarder::Engine {
     crossing.repair_delay += input_wait_;
     order_.hold(bytes, crossing, !is_short_of_memory_, links_.now(), take_ordered_, waited,
                 round_trip_by(crossing.port));
-  }
-
-  void count_in(PortNumber port, ByteView packet) {
-    counters_.ports[raw(port)].packets_in.add();
-    counters_.ports[raw(port)].bytes_in.add(packet.size());
   }
 
   void originate_packet(ByteView packet, RouterId egress, std::optional<Stamp>* kept = nullptr) {
@@ -237,7 +314,7 @@ class Forwarder::Engine {
 
   void steer(Record& record, PacketTotal total, std::optional<Stamp>* kept = nullptr) {
     // The flows of a class are not placed by their size.
-    if (table_.flow_sampler && class_for(record) == nullptr && --packets_to_sample_ == 0) sample(record);
+    if (table_.flow_sampler && class_for(record) == nullptr && --packets_to_sample_ == 0) sample(record, record.payload.size());
     if (kept != nullptr && kept->has_value()) {
       set_stamp(record, **kept);
     } else {
@@ -247,8 +324,7 @@ class Forwarder::Engine {
     if (!record.path_id.empty()) counters_.packets[total].add();
   }
 
-  [[gnu::noinline]] void sample(Record record) {
-    const auto size = static_cast<std::uint16_t>(record.payload.size());
+  [[gnu::noinline]] void sample(Record record, std::uint16_t size) {
     packets_to_sample_ = table_.flow_sampler->add(
         {flow_hash(record.payload), size, record.header.egress, RecentTrail(record.trail)});
   }
@@ -280,9 +356,19 @@ class Forwarder::Engine {
   void take_back(const ReturnedRecord& returned) {
     const auto header = load<RecordHeader>(returned.bytes.data());
     if (header.kind == RecordKind::kLinkReport) return;
-    if (!returned.is_undelivered) return counters_.count_drop(PacketDrop::kUnacknowledged, {}, header.egress);
+    if (!returned.is_undelivered) {
+      counters_.packet_drops[PacketDrop::kUnacknowledged].add(returned.packets - 1);
+      return counters_.count_drop(PacketDrop::kUnacknowledged, {}, header.egress);
+    }
     Record record;
     parse_record(returned.bytes, record);
+    const auto frame = header.is_frame() ? TcpFrame::parse(record.payload) : std::nullopt;
+    if (!frame) return take_back(record, returned);
+    record.header.size -= frame->bytes().size() - frame->segment_size();
+    frame->for_each_record(record, [&](Record& each) { take_back(each, returned); });
+  }
+
+  void take_back(Record& record, const ReturnedRecord& returned) {
     --record.header.hops;
     record.header.size -= kTrailHopSize;
     record.trail = {record.trail.bytes().data(), record.header.hops};
@@ -468,7 +554,7 @@ class Forwarder::Engine {
   bool awaits_first_fragment(const Record& record) const {
     return may_be_fragment(record.payload) &&
            edge_.awaits_first_fragment(record.payload,
-                                       record.header.hops != 0 ? delay_of(record.header) : 0ns);
+                                       Egress::delay_of(record.header));
   }
 
   // Any worker may have read the first fragment. Nothing else lets one pass, since the packet that it seems
@@ -544,16 +630,17 @@ class Forwarder::Engine {
         decision.drop = PacketDrop::kRestarting;
       } else {
         if (awaits_first_fragment(record) && wait_in(for_fragments_, record, arrival)) return;
-        if (departures_.add(record, arrival)) deliver_departures();
-        return;
+        return egress_.add(record, arrival);
       }
     }
-    if (!account_for(record, arrival, decision)) return;
+    if (!accounts_.settle(record, arrival, decision)) return;
     counters_.passed_on.add(is_customers && arrival.port != PortNumber::kNone);
-    DataLink* const link = links_.at(decision.port);
-    if (queue->stream.has_strands())
-      return send_by_strand(record, {link, queue, {table_.self, in_trail}, {}, tos});
-    link->send(*queue, record, {table_.self, in_trail}, tos);
+    send(record, {links_.at(decision.port), queue, {table_.self, in_trail}, {}, tos});
+  }
+
+  void send(const Record& record, StrandSorter::Order order) {
+    if (order.queue->stream.has_strands()) return send_by_strand(record, order);
+    order.link->send(*order.queue, record, order.hop, order.tos);
   }
 
   [[gnu::noinline]] void send_by_strand(Record record, StrandSorter::Order order) {
@@ -591,19 +678,6 @@ class Forwarder::Engine {
     return table_.bundles->member_for(flow_hash(record.payload), port, members, &links_.next_routers());
   }
 
-  // False if it is dropped.
-  bool account_for(const Record& record, Arrival arrival, Decision decision) {
-    if (record.header.kind == RecordKind::kIpPacket && settings_.observer != nullptr)
-      observe(record, arrival, decision);
-    if (decision.drop != PacketDrop::kNone) {
-      counters_.count_drop(decision.drop, record.payload, record.header.egress, decision.port);
-      return false;
-    }
-    counters_.ports[raw(decision.port)].packets_out.add();
-    counters_.ports[raw(decision.port)].bytes_out.add(record.payload.size());
-    return true;
-  }
-
   ClassQueue* queue_for_fragment(DataLink& link, Record& record, std::uint8_t tos) {
     const PortNumber port = link.session().port;
     const double capacity = (*table_.ports)[raw(port)].capacity;
@@ -621,68 +695,8 @@ class Forwarder::Engine {
            (crossing.is_ect1 ? RecordHeader::kMetEct1 : 0);
   }
 
-  static bool is_congested(const Record& record) {
-    return (record.header.flags & RecordHeader::kCongested) != 0;
-  }
-
   static bool is_for_this_router(Decision decision) {
     return decision.port == PortNumber::kNone && decision.drop == PacketDrop::kNone;
-  }
-
-  void observe(const Record& record, Arrival arrival, Decision decision) {
-    PacketEvent event{record.payload, record.header.egress, arrival.port, decision.port, decision.drop};
-    event.to = {record.header.to_router, record.header.to_port};
-    if (table_.mode == Mode::kMultipath) {
-      event.path_id = record.path_id;
-      event.is_stamped_here = record.is_stamped_here();
-      event.is_completed_here = is_completed_here(record);
-    }
-    event.mark_in = arrival.mark;
-    event.mark_out = Downgrade{record.header.mark};
-    event.is_taken_back = arrival.is_taken_back;
-    event.is_rerouted = (record.header.flags & RecordHeader::kRerouted) != 0;
-    settings_.observer->observe(event);
-  }
-
-  [[gnu::noinline, gnu::flatten]] void deliver_departures() {
-    if (departures_.packets().empty()) return;
-    edge_.look_up_leaving(departures_.packets(),
-                          [this](std::size_t index, const CustomerEdge::Leaving& leaving) {
-                            deliver(departures_.record(index), departures_.arrival(index), leaving);
-                          });
-    departures_.clear();
-  }
-
-  PacketDrop register_delivery(const Record& record, const CustomerEdge::Leaving& leaving) {
-    if (table_.edge && record.header.hops != 0 && table_.edge->poses_as_host(record.payload))
-      return PacketDrop::kForeignSource;
-    return edge_.register_delivery(leaving, record.header.hops != 0 ? delay_of(record.header) : 0ns);
-  }
-
-  // A repair takes a round trip, so half as much again allows for its link's length.
-  static Duration delay_of(const RecordHeader& header) {
-    const bool is_unknown = (header.flags & RecordHeader::kDelayed) != 0;
-    return is_unknown ? RecentDeliveries::kLongestDelay : header.waited * RecordHeader::kWaitedUnit * 3 / 2;
-  }
-
-  void deliver(const Record& record, Arrival arrival, const CustomerEdge::Leaving& leaving) {
-    // A mark that the packet cannot carry stands for a drop (RFC 6040).
-    const bool is_dropped = is_congested(record) && (tos_of(record.payload) & kEcnBits) == 0;
-    const PacketDrop drop = is_dropped ? PacketDrop::kQueueFull : register_delivery(record, leaving);
-    if (!account_for(record, arrival, {.drop = drop})) return;
-    counters_.packets[PacketTotal::kDelivered].add();
-    counters_.packets[PacketTotal::kDeliveredMarked].add(record.header.mark != 0);
-    const bool has_signal = (record.header.flags & (RecordHeader::kCongested | RecordHeader::kMetEct1)) != 0;
-    has_signal ? deliver_with_signal(record) : shell_.deliver(record.payload);
-  }
-
-  // RFC 6040, figure 4.
-  [[gnu::noinline]] void deliver_with_signal(const Record& record) {
-    if (!is_congested(record) && (tos_of(record.payload) & kEcnBits) != kEct0)
-      return shell_.deliver(record.payload);
-    Bytes packet(record.payload.begin(), record.payload.end());
-    set_ecn(packet, is_congested(record) ? kCongestionExperienced : kEct1);
-    shell_.deliver(packet);
   }
 
   // Null if the record's way ends here. By value, so that the caller's can stay in registers.
@@ -739,13 +753,14 @@ class Forwarder::Engine {
   FragmentOrder order_;
   const std::function<void(ByteView, const Crossing&)> take_ordered_ =
       std::bind_front(&Engine::take_record, this, false);
-  Departures departures_;
   StrandSorter sorter_;
   SenderSignals signals_;
   // With their egresses. They leave later, since one may arise while the held packets are being sifted.
   std::vector<std::pair<RouterId, Bytes>> errors_;
   CustomerEdge edge_{table_, shell_, counters_, settings_.observer,
                      std::bind_front(&Engine::wait_to_enter, this)};
+  PacketAccounts accounts_{table_, counters_, settings_.observer};
+  Egress egress_{table_, shell_, counters_, accounts_, edge_};
 };
 
 Forwarder::Forwarder(ForwarderSettings settings, ForwarderShell& shell)
@@ -763,6 +778,9 @@ void Forwarder::receive_report(ByteView report, bool is_detoured) {
 }
 void Forwarder::inject(MutableByteView ip_packets, Duration waited, RouterId named) {
   engine_->inject(ip_packets, waited, named);
+}
+void Forwarder::inject_frame(MutableByteView frame, Duration waited, RouterId named) {
+  engine_->inject_frame(frame, waited, named);
 }
 void Forwarder::send_probe(const Probe& probe) { engine_->send_probe(probe); }
 Instant Forwarder::advance() { return engine_->advance(); }

@@ -14,6 +14,8 @@
 
 namespace plantain {
 
+class TcpFrame;
+
 // What one router did with one customer packet. The views last only for the call.
 struct PacketEvent {
   ByteView packet;        // The IP packet.
@@ -59,6 +61,8 @@ struct ProbeAnswer {
 class ForwarderShell : public LinkShell {
  public:
   virtual void deliver(ByteView ip_packet) = 0;
+  // Unless it is overridden, each segment goes to deliver().
+  virtual void deliver_frame(const TcpFrame& frame);
   // Whether deliver() would leave it to the host's own IP routing.
   virtual bool is_routed_by_host(ByteView /*ip_packet*/) const { return false; }
   // An error about a packet that is being injected, which goes back the way that it came.
@@ -94,6 +98,8 @@ class Forwarder {
   // A customer's IP packet, or several back to back. Their TTLs are lowered in place. A border's host
   // may have named their egress.
   void inject(MutableByteView ip_packets, Duration waited = {}, RouterId named = RouterId::kNone);
+  // The same for the bytes of one TcpFrame.
+  void inject_frame(MutableByteView frame, Duration waited = {}, RouterId named = RouterId::kNone);
   void send_probe(const Probe& probe);
   // Polls the neighbour at once, to find out whether it still answers.
   void check_link(PortNumber port);

@@ -8,7 +8,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "core/forward/ip_packet.hpp"
+#include "core/forward/tcp_frame.hpp"
 
 namespace plantain {
 namespace {
@@ -47,6 +47,20 @@ std::uint64_t packet_print(ByteView packet, std::uint64_t seed) {
   if (header_size == bytes.size()) return hash(bytes, datagram);
   // Joining and cutting change the identification, the flags and the checksum.
   return hash(numbers, hash(bytes.first(header_size).subspan(kTcpHeaderSize), ends));
+}
+
+// All the numbers are written before any is read, or each read would wait for its own.
+[[gnu::flatten]] void print_segments(const TcpFrame& frame, std::uint64_t seed, std::uint64_t* prints) {
+  const ByteView header = frame.headers().subspan(frame.transport_start());
+  const std::uint64_t shared =
+      hash(header.subspan(kTcpHeaderSize), hash(addresses_of(frame.bytes()), seed) ^ IPPROTO_TCP);
+  const std::uint32_t first = ntohl(load<std::uint32_t>(&header[tcp::kSequence]));
+  std::array<std::array<std::uint8_t, kTcpNumbersSize>, TcpFrame::kMostSegments> numbers;
+  for (std::size_t i = 0; i < frame.segments(); ++i) {
+    std::copy_n(header.begin(), kTcpNumbersSize, numbers[i].begin());
+    store(&numbers[i][tcp::kSequence], htonl(first + i * frame.segment_payload()));
+  }
+  for (std::size_t i = 0; i < frame.segments(); ++i) prints[i] = hash(numbers[i], shared);
 }
 
 std::optional<std::uint64_t> datagram_print(ByteView packet, std::uint64_t seed) {

@@ -8,10 +8,14 @@
 
 namespace plantain {
 
+class TcpFrame;
+
 // All need a packet for which ip_packet_size() is not 0.
 
 // A whole datagram shares it with its first fragment, and a run of TCP segments with the first of them.
 std::uint64_t packet_print(ByteView packet, std::uint64_t seed);
+// That of each segment.
+void print_segments(const TcpFrame& frame, std::uint64_t seed, std::uint64_t* prints);
 // All that an IPv4 datagram shares with its later fragments. Null for a packet that cannot have any.
 std::optional<std::uint64_t> datagram_print(ByteView packet, std::uint64_t seed);
 // What it also shares with its last fragment, however it is cut. Null for any other fragment.

@@ -5,6 +5,7 @@
 
 #include "core/forward/fragments.hpp"
 #include "core/forward/packet_print.hpp"
+#include "core/forward/tcp_frame.hpp"
 
 namespace plantain {
 namespace {
@@ -250,6 +251,30 @@ bool RecentDeliveries::add(const PrintedPacket& packet, bool may_enter_here) {
   }
   const std::optional<std::uint64_t> tail = tail_print(packet.bytes, *datagram);
   return put(*datagram, ttl) && (!tail || put(*tail, ttl));
+}
+
+std::span<const std::uint64_t> RecentDeliveries::print_all(const TcpFrame& frame, std::uint64_t* prints) const {
+  print_segments(frame, seed_, prints);
+  prefetch({prints, frame.segments()});
+  return {prints, frame.segments()};
+}
+
+bool RecentDeliveries::add_if_fresh(const TcpFrame& frame, bool may_enter_here, Duration delay) {
+  const std::uint8_t ttl = frame.bytes()[ttl_offset(frame.bytes())];
+  std::array<std::uint64_t, TcpFrame::kMostSegments> room;
+  for (const std::uint64_t print : print_all(frame, room.data())) {
+    if (highest_ttl(print, delay) > ttl || !put(print, ttl)) return false;
+  }
+  if (may_enter_here) note_now_in(state_->newest_admissible);
+  return true;
+}
+
+bool RecentDeliveries::is_any_handed_back(const TcpFrame& frame) const {
+  const std::uint8_t ttl = frame.bytes()[ttl_offset(frame.bytes())];
+  std::array<std::uint64_t, TcpFrame::kMostSegments> room;
+  return may_any_enter_here() && std::ranges::any_of(print_all(frame, room.data()), [&](std::uint64_t print) {
+    return highest_ttl(print) >= ttl;
+  });
 }
 
 // The TTL with which it was delivered. A host may have cut it anew, with a new identification, so a first

@@ -20,6 +20,8 @@
 
 namespace plantain {
 
+class TcpFrame;
+
 struct PrintedPacket {
   ByteView bytes;
   std::uint64_t print = 0;
@@ -60,10 +62,14 @@ class RecentDeliveries {
   // False if the process is short of memory, and the packet would not be known again.
   bool add(const PrintedPacket& packet, bool may_enter_here);
   bool add(ByteView packet, bool may_enter_here) { return add(print(packet), may_enter_here); }
+  // A host may cut a frame, so each segment is remembered. False if any is known with a higher TTL, or there
+  // is no room. They must then be judged one by one, which may add some again.
+  bool add_if_fresh(const TcpFrame& frame, bool may_enter_here, Duration delay);
   // For a packet that a customer hands in.
   bool may_any_enter_here() const { return is_fresh(state_->newest_admissible); }
   bool is_handed_back(const PrintedPacket& packet);
   bool is_handed_back(ByteView packet) { return may_any_enter_here() && is_handed_back(print(packet)); }
+  bool is_any_handed_back(const TcpFrame& frame) const;
   // For one that is about to be delivered: by how much its TTL is lower than when it last was, if at all.
   unsigned fall_in_ttl(const PrintedPacket& packet, Duration delay = {});
   // For a packet that either of those takes for a copy. A later IPv4 fragment can be the very bytes of
@@ -125,6 +131,7 @@ class RecentDeliveries {
   template <typename Visit>
   void for_each_entry_of(std::uint64_t print, unsigned table, Visit visit) const;
   void prefetch(std::span<const std::uint64_t> prints) const;
+  std::span<const std::uint64_t> print_all(const TcpFrame& frame, std::uint64_t* prints) const;
   bool renew(Tick& latest) const;
   void note_now_in(Tick& latest) const;
   bool inherit(FileDescriptor file);

@@ -27,11 +27,11 @@ class DemandCounters {
     Counter bytes;
   };
 
-  void add(RouterId egress, std::size_t bytes) {
+  void add(RouterId egress, std::size_t bytes, std::size_t packets = 1) {
     if (raw(egress) >= by_egress_.size()) [[unlikely]]
       make_room(egress);
     Demand& demand = by_egress_[raw(egress)];
-    demand.packets.add();
+    demand.packets.add(packets);
     demand.bytes.add(bytes);
   }
   // `other` may be another thread's.

@@ -50,6 +50,13 @@ class DataLink {
     ClassQueue& queue = queues_.of(class_of(tos));
     return (queue.is_guarded || is_shedding()) && !may_join(queue, record, tos) ? nullptr : &queue;
   }
+  // Rule P9. The queue that would take so many packets with no thought for each, if there is one.
+  ClassQueue* queue_for_frame(std::uint8_t tos) {
+    ClassQueue& queue = queues_.of(class_of(tos));
+    const bool is_clear = (session_->capabilities & kTakesFrames) != 0 && !is_shedding() &&
+                          queues_.takes_frames(queue, figures_.gauges(LinkGauge::kLossPerMillion) / 1e6);
+    return is_clear ? &queue : nullptr;
+  }
   // For a record that shares the fate of an earlier one, whatever room there is now.
   ClassQueue* queue_as_before(const Record& record, std::uint8_t tos, bool was_queued) {
     if (was_queued) return &queues_.of(class_of(tos));

@@ -7,6 +7,7 @@
 #include "common/base/bytes.hpp"
 #include "common/base/ids.hpp"
 #include "common/base/time.hpp"
+#include "core/wire/ip_version.hpp"
 #include "core/wire/link_report.hpp"
 #include "core/wire/stream_place.hpp"
 #include "core/wire/trail.hpp"
@@ -21,8 +22,19 @@ struct [[gnu::packed]] DataPrefix {
 };
 static_assert(sizeof(DataPrefix) == 14, "copied to and from the wire as it is");
 
-inline StreamPlace place_in(ByteView body) {
-  return load<PackedPlace>(&body[offsetof(DataPrefix, place)]).unpacked();
+// What follows a data datagram's prefix.
+struct StreamPiece {
+  StreamPlace place;
+  ByteView bytes;
+};
+
+// `body` has a prefix.
+inline StreamPiece piece_in(ByteView body) {
+  const StreamPlace place = load<PackedPlace>(&body[offsetof(DataPrefix, place)]).unpacked();
+  const ByteView bytes = body.subspan(sizeof(DataPrefix));
+  if (place.offset != LongPlace::kMark || bytes.size() < sizeof(LongPlace)) return {place, bytes};
+  const auto [continued, offset] = load<LongPlace>(bytes.data());
+  return {{continued, offset, place.continued}, bytes.subspan(sizeof(LongPlace))};
 }
 
 // A router passes on a kind that it does not know, and the egress drops it.
@@ -46,6 +58,7 @@ struct RecordHeader {
   static constexpr std::uint8_t kMetEct1 = 16;   // The egress turns ECT(0) into ECT(1).
   static constexpr std::uint8_t kDetour = 32;    // It is a report whose payload is a Detour.
   static constexpr std::uint8_t kDelayed = 64;   // It has waited somewhere on its way (rule P3).
+  static constexpr std::uint8_t kFrame = 128;    // Its payload is a TcpFrame (rule P9).
   static constexpr Duration kWaitedUnit = 4ms;
   static constexpr std::uint8_t kWaitedTooLong = UINT8_MAX;
 
@@ -60,6 +73,7 @@ struct RecordHeader {
   std::uint8_t flags = 0;   // Unknown ones are passed on.
   std::uint8_t waited = 0;  // For repairs, on all its links together.
 
+  bool is_frame() const { return (flags & kFrame) != 0; }
   void add_wait(Duration wait) {
     waited = std::min<std::int64_t>(waited + wait / kWaitedUnit, kWaitedTooLong);
   }
@@ -113,6 +127,18 @@ inline bool split_record(ByteView bytes, Record& record) {
 // The same for one that came by a link, and so has a trail.
 inline bool parse_record(ByteView bytes, Record& record) {
   return split_record(bytes, record) && record.header.hops != 0;
+}
+
+// Where a frame says how many segments it has: in the place of TCP's checksum. It needs a first byte.
+inline std::size_t segment_count_offset(ByteView frame) { return by_version(frame, 36, 56); }
+
+// By the first bytes of a record, as far as they tell.
+inline std::size_t packets_in_record(ByteView start) {
+  if (start.size() < sizeof(RecordHeader)) return 1;
+  const auto header = load<RecordHeader>(start.data());
+  const ByteView frame = start.subspan(std::min(sizeof header + header.stamp.id_size, start.size()));
+  const bool tells = header.is_frame() && !frame.empty() && segment_count_offset(frame) < frame.size();
+  return tells ? std::max<std::size_t>(frame[segment_count_offset(frame)], 1) : 1;
 }
 
 // The payload of a probe, and the start of its answer's, which goes on with the probe's trail.

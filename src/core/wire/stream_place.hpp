@@ -8,6 +8,8 @@ namespace plantain {
 
 // The largest packet, with the longest path ID and trail.
 inline constexpr std::size_t kMaxRecordSize = 10'800;
+// But for a frame (rule P9).
+inline constexpr std::size_t kMaxFrameRecordSize = UINT16_MAX;
 // For records, in the smallest datagram.
 inline constexpr std::size_t kLeastRoom = 466;
 
@@ -47,6 +49,15 @@ class [[gnu::packed]] PackedPlace {
 
   std::uint16_t first_ = 0;
   std::uint16_t second_ = 0;
+};
+
+// A frame's places need more bits. Its packed place has an offset that no other record reaches, and `back`
+// where `continued` would be. This follows it.
+struct LongPlace {
+  static constexpr std::uint16_t kMark = 0x3fff;
+
+  std::uint16_t continued = 0;
+  std::uint16_t offset = 0;
 };
 
 }  // namespace plantain

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "common/base/bytes.hpp"
+#include "core/forward/segments.hpp"
 
 namespace plantain {
 
@@ -24,34 +24,13 @@ struct OffloadHeader {
 static_assert(sizeof(OffloadHeader) == 10);
 
 inline constexpr std::size_t kMaxOffloadedPacket = 65'535;
-inline constexpr std::size_t kIpv4IdOffset = 4;
 
-namespace tcp {
-inline constexpr std::size_t kSequence = 4;
-inline constexpr std::size_t kAcknowledgement = 8;
-inline constexpr std::size_t kDataOffset = 12;
-inline constexpr std::size_t kFlags = 13;
-inline constexpr std::size_t kChecksum = 16;
-inline constexpr std::size_t kLeastHeader = 20;
-
-inline constexpr std::uint8_t kFin = 0x01;
-inline constexpr std::uint8_t kPush = 0x08;
-inline constexpr std::uint8_t kAck = 0x10;
-inline constexpr std::uint8_t kWindowReduced = 0x80;
-}  // namespace tcp
-
-namespace udp {
-inline constexpr std::size_t kLength = 4;
-inline constexpr std::size_t kChecksum = 6;
-}  // namespace udp
-
-inline std::uint16_t checksum_offset(bool is_tcp) { return is_tcp ? tcp::kChecksum : udp::kChecksum; }
-// Of IP and TCP or UDP together; 0 if they do not lie within the packet.
-std::size_t size_of_headers(ByteView packet, std::size_t transport_start, bool is_tcp);
+using EmitPacket = std::function<void(MutableByteView)>;
 
 // Calls emit() with each finished IP packet that `packet` stands for, which it may overwrite. False, with
-// nothing emitted, if the header does not fit the packet.
+// nothing emitted, if the header does not fit the packet. With `emit_frame`, those that can be a TcpFrame go to
+// that as one.
 bool finish_offloads(const OffloadHeader& header, MutableByteView packet,
-                     const std::function<void(MutableByteView)>& emit);
+                     const EmitPacket& emit, const EmitPacket& emit_frame = {});
 
 }  // namespace plantain

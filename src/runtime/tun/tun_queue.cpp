@@ -45,7 +45,12 @@ std::optional<TunQueue::Frame> TunQueue::read_frame(std::uint8_t* to, std::size_
 void TunQueue::finish(const Frame& frame, const Accept& accept) {
   const auto& [header, named, packet] = frame;
   named_ = named;
-  if (!finish_offloads(header, packet, accept)) {
+  const auto accept_frame = [&](MutableByteView bytes) {
+    offers_tcp_frame_ = true;
+    accept(bytes);
+    offers_tcp_frame_ = false;
+  };
+  if (!finish_offloads(header, packet, accept, accept_frame)) {
     counters_[IoEvent::kTunMalformed].add();
   } else if ((header.flags & OffloadHeader::kNeedsChecksum) != 0) {
     counters_[IoEvent::kTunChecksumFilled].add();
@@ -132,6 +137,23 @@ void TunQueue::deliver(ByteView packet) {
   ++delivered_;
   has_new_voice_ |= is_expedited(packet);
   while (!frames_.add(packet, ends_.takes_joined_udp && is_busy())) write_all();
+}
+
+void TunQueue::deliver(const TcpFrame& frame) {
+  write_all();
+  delivered_ += frame.segments();
+  has_new_voice_ |= is_expedited(frame.bytes());
+  std::array<std::uint8_t, TcpFrame::kLargestHeaders> room;
+  const MutableByteView headers(room.data(), std::ranges::copy(frame.headers(), room.data()).out);
+  const auto start = static_cast<std::uint16_t>(frame.transport_start());
+  store(&headers[start + tcp::kChecksum],
+        fold(pseudo_header_sum(frame.bytes(), IPPROTO_TCP, frame.bytes().size() - start)));
+  using enum OffloadHeader::Segmentation;
+  const OffloadHeader header{OffloadHeader::kNeedsChecksum, is_ipv4(headers) ? kTcpV4 : kTcpV6,
+                             std::uint16_t(headers.size()), std::uint16_t(frame.segment_payload()),
+                             start, tcp::kChecksum};
+  const std::array<ByteView, 2> parts{headers, frame.bytes().subspan(headers.size())};
+  if (!write(header, parts)) write_singly(header, parts);
 }
 
 void TunQueue::flush(Instant now) {

@@ -1,5 +1,5 @@
 // One worker's queue of a TUN device. The kernel passes TCP and UDP in long packets both ways; the network
-// only ever carries ordinary ones, with their checksums filled in.
+// carries TCP's as a TcpFrame, and otherwise ordinary ones, with their checksums filled in.
 #pragma once
 
 #include <deque>
@@ -7,6 +7,7 @@
 
 #include "common/base/file_descriptor.hpp"
 #include "common/base/time.hpp"
+#include "core/forward/tcp_frame.hpp"
 #include "runtime/base/io_counters.hpp"
 #include "runtime/tun/joined_frames.hpp"
 #include "runtime/tun/tap_frame.hpp"
@@ -51,6 +52,8 @@ class TunQueue {
   bool read_to_the_end(std::size_t most, const Accept& accept);
   // The egress that the host has chosen for what is being accepted, or kNone.
   RouterId named() const { return named_; }
+  // What is being accepted is a TcpFrame.
+  bool offers_tcp_frame() const { return offers_tcp_frame_; }
   std::uint64_t frames_read() const { return frames_read_; }
   // Then read() has more, whatever the descriptor says.
   bool has_read_ahead() const { return !ahead_.empty(); }
@@ -60,6 +63,7 @@ class TunQueue {
   bool has_voice() const { return has_new_voice_ || voice_until_.has_value(); }
   // The packet may wait for others until flush().
   void deliver(ByteView packet);
+  void deliver(const TcpFrame& frame);
   void flush(Instant now);
 
  private:
@@ -98,6 +102,7 @@ class TunQueue {
   ScratchBuffer read_buffer_{kMostGathered + kReadSize};
   std::uint64_t frames_read_ = 0;
   RouterId named_{};
+  bool offers_tcp_frame_ = false;
   std::deque<FrameAhead> ahead_;
   std::vector<ScratchBuffer> spare_memory_;
   Instant free_spares_at_{};

@@ -105,6 +105,11 @@ void Access::deliver(ByteView ip_packet) {
   deliver_by(leaves_by_tun(ip_packet) ? Way::kTun : Way::kPort, ip_packet);
 }
 
+void Access::deliver_frame(const TcpFrame& frame) {
+  if (leaves_by_tun(frame.bytes())) return tun_->deliver(frame);
+  frame.for_each_segment([this](ByteView segment) { deliver_by(Way::kPort, segment); });
+}
+
 void Access::answer(ByteView ip_packet) {
   const bool is_one_way = last_read_ == Way::kPort && !(port_ && port_->has_peer());
   is_one_way ? deliver(ip_packet) : deliver_by(last_read_, ip_packet);

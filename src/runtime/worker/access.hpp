@@ -37,13 +37,16 @@ class Access {
   Duration waited() const { return waited_; }
   // Its egress, if the host has named one.
   RouterId named() const { return last_read_ == Way::kTun ? tun_->named() : RouterId::kNone; }
+  // It is a TcpFrame.
+  bool offers_frame() const { return tun_ && tun_->offers_tcp_frame(); }
   // It had nothing to read at that time or later.
   void note_tun_empty(Instant when);
   bool has_read_tun_ahead() const { return tun_ && tun_->has_read_ahead(); }
   bool has_voice() const { return tun_ && tun_->has_voice(); }
   // The packet may wait for others until flush().
   void deliver(ByteView ip_packet);
-  // The same, but by the way that is being read.
+  void deliver_frame(const TcpFrame& frame);
+  // As deliver(), but by the way that is being read.
   void answer(ByteView ip_packet);
   bool leaves_by_tun(ByteView ip_packet) const;
   void flush(Instant now);

@@ -248,7 +248,8 @@ bool Worker::read_access(Access::Way way, Instant now) {
     round_bytes_ += packets.size();
     // The device's figure is only a bound, which includes this worker's sleep.
     const bool may_be_fresh = way == Access::Way::kTun && access_.waited() <= kLongestSleep;
-    forwarder_.inject(packets, may_be_fresh ? 0ns : access_.waited(), access_.named());
+    const auto inject = access_.offers_frame() ? &Forwarder::inject_frame : &Forwarder::inject;
+    (forwarder_.*inject)(packets, may_be_fresh ? 0ns : access_.waited(), access_.named());
   });
   round_bytes_ += read.messages * kMessageOverhead;
   read_until_[source] = read.has_more ? now - read.waited : now;

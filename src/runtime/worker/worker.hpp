@@ -73,6 +73,7 @@ class Worker final : ForwarderShell {
   void judge(const LinkVerdict& verdict) override { mail_.verdicts.put(verdict); }
   void pass_on(ByteView report, bool is_detoured) override;
   void deliver(ByteView ip_packet) override { access_.deliver(ip_packet); }
+  void deliver_frame(const TcpFrame& frame) override { access_.deliver_frame(frame); }
   bool is_routed_by_host(ByteView ip_packet) const override { return access_.leaves_by_tun(ip_packet); }
   void answer(ByteView ip_packet) override { access_.answer(ip_packet); }
   Instant all_read_until() const override;

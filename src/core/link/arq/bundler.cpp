@@ -19,7 +19,7 @@ bool Bundler::add_spanning(const Record& record, Address hop, std::uint8_t ecn, 
   const std::size_t here = room();
   const std::size_t there = record.header.size + kTrailHopSize - here;
   const std::size_t lead_end = sizeof(RecordHeader) + record.lead().size();
-  if (here < lead_end || there < kTrailHopSize || there > size_ - kOverhead) {
+  if (here < lead_end || there < kTrailHopSize || there > size_ - kOverhead || record.header.is_frame()) {
     return add_by_parts(record, hop, ecn, now);
   }
   const ByteView rest = record.rest();
@@ -49,21 +49,27 @@ bool Bundler::add_by_parts(const Record& record, Address hop, std::uint8_t ecn, 
   std::array<std::uint8_t, kTrailHopSize> own_hop;
   store_trail_hop(own_hop.data(), hop);
   std::size_t written = sizeof(RecordHeader);
-  unsigned back = 0;
+  std::uint16_t back = 0;
   for (ByteView part : {record.lead(), record.rest(), ByteView(own_hop)}) {
     while (!part.empty()) {
-      if (room() == 0) {
-        const std::size_t continued =
-            std::min(record.header.size + kTrailHopSize - written, size_ - kOverhead);
-        filled_block |=
-            open({std::uint16_t(continued), std::uint16_t(written), std::uint16_t(++back)}, ecn, now);
-      }
+      if (room() == 0) filled_block |= open_for_rest(record.header, written, ++back, ecn, now);
       const std::size_t count = std::min(part.size(), room());
       cursor_ = std::copy_n(part.data(), count, cursor_);
       written += count;
       part = part.subspan(count);
     }
   }
+  return filled_block;
+}
+
+bool Bundler::open_for_rest(const RecordHeader& header, std::size_t written, std::uint16_t back,
+                            std::uint8_t ecn, Instant now) {
+  const std::size_t most = size_ - kOverhead - (header.is_frame() ? sizeof(LongPlace) : 0);
+  const LongPlace place{std::uint16_t(std::min(header.size + kTrailHopSize - written, most)),
+                        std::uint16_t(written)};
+  if (!header.is_frame()) return open({place.continued, place.offset, back}, ecn, now);
+  const bool filled_block = open({back, LongPlace::kMark}, ecn, now);
+  store(std::exchange(cursor_, cursor_ + sizeof place), place);
   return filled_block;
 }
 

@@ -45,8 +45,8 @@ class Bundler {
     close();
   }
 
-  // Appends the record with `hop` added to its trail. The result must be within kMaxRecordSize.
-  // Returns whether that filled a block, which is as much as one burst can carry.
+  // Appends the record with `hop` added to its trail. The result must be within kMaxRecordSize, unless it is
+  // a frame. Returns whether that filled a block, which is as much as one burst can carry.
   bool add(const Record& record, Address hop, std::uint8_t ecn, Instant now) {
     const std::size_t size = record.header.size + kTrailHopSize;
     if (size > room()) return add_spanning(record, hop, ecn, now);
@@ -88,6 +88,8 @@ class Bundler {
   std::size_t room() const { return body_end_ - cursor_; }
   bool add_spanning(const Record& record, Address hop, std::uint8_t ecn, Instant now);
   [[gnu::noinline]] bool add_by_parts(const Record& record, Address hop, std::uint8_t ecn, Instant now);
+  bool open_for_rest(const RecordHeader& header, std::size_t written, std::uint16_t back, std::uint8_t ecn,
+                     Instant now);
   bool open(StreamPlace place, std::uint8_t ecn, Instant now);
 
   // The open datagram: its first free byte, and where its tag goes if it fills.

@@ -31,6 +31,7 @@ struct Crossing {
   bool is_congested = false;
   bool is_ect1 = false;
   bool is_joined = false;       // From several datagrams.
+  std::uint8_t marks = 1;  // How many of them were CE, if any was.
   std::uint64_t begins_in = 0;  // The counter of its first.
   StreamProgress progress;
 
@@ -68,21 +69,23 @@ class InboundStream {
   // completes. False if the rest of it makes no sense.
   template <typename Handle>
   bool unpack(std::uint64_t counter, ByteView body, const Crossing& crossing, Handle handle) {
-    const StreamPlace place = place_in(body);
-    const ByteView stream = body.subspan(sizeof(DataPrefix));
+    const auto [place, stream] = piece_in(body);
     const auto add_piece = [&](std::uint64_t first, std::size_t offset, ByteView piece) {
       const Reassembler::Partial* whole = pieces_.add(first, offset, piece, crossing.is_congested);
       if (whole == nullptr) return;
       Crossing joined = crossing;
       joined.is_joined = true;
       joined.begins_in = first;
-      joined.has_signal |= joined.is_congested = whole->is_congested;
+      joined.has_signal |= joined.is_congested = whole->marks > 0;
+      joined.marks = whole->marks;
       handle(ByteView(whole->bytes).first(whole->size), joined);
     };
     if (place.continued > 0) add_piece(counter - place.back, place.offset, stream.first(place.continued));
     for (ByteView rest = stream.subspan(place.continued); rest.size() >= sizeof(RecordHeader);) {
       const std::size_t size = load<std::uint16_t>(rest.data());
-      if (size < sizeof(RecordHeader) || size > kMaxRecordSize) return false;
+      if (size < sizeof(RecordHeader) ||
+          (size > kMaxRecordSize && !load<RecordHeader>(rest.data()).is_frame()))
+        return false;
       if (size > rest.size()) return add_piece(counter, 0, rest), true;
       handle(rest.first(size), crossing);
       rest = rest.subspan(size);
@@ -92,7 +95,7 @@ class InboundStream {
 
   void apply(const Limits& limits) { arrivals_.apply(limits); }
   void note_poll(const Poll& poll, Instant now);
-  // Returns how many records were given up.
+  // Returns how many packets were given up.
   std::size_t drop_hopeless_pieces() { return pieces_.give_up(arrivals_.settled(), arrivals_.fence()); }
   void trim() {
     arrivals_.trim();

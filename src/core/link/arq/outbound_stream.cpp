@@ -23,12 +23,11 @@ Duration scatter_of(std::uint64_t counter, const KeptDatagram& datagram, Duratio
 }
 
 StreamPlace place_of(const KeptDatagram& datagram) {
-  return load<PackedPlace>(datagram.bytes + kHeaderSize + offsetof(DataPrefix, place)).unpacked();
+  // The size of one that is still open is not yet set.
+  return piece_in({datagram.bytes + kHeaderSize, sizeof(DataPrefix) + sizeof(LongPlace)}).place;
 }
 
-ByteView stream_of(const KeptDatagram& datagram) {
-  return body_of(datagram.view()).subspan(sizeof(DataPrefix));
-}
+ByteView stream_of(const KeptDatagram& datagram) { return piece_in(body_of(datagram.view())).bytes; }
 
 // Calls visit(record) for each that lies wholly in the datagram. Returns the start of one that goes on.
 template <typename Visit>
@@ -77,7 +76,8 @@ class Verdicts {
 
 bool OutboundStream::has_work(bool closed_only) {
   while (!lost_.empty() && (lost_.front() <= fence_ || !is_unresolved(lost_.front()))) lost_.pop_front();
-  return !lost_.empty() || next_queued_ + (closed_only && bundler_.is_open()) < buffer_.end();
+  const bool spares_block = closed_only && bundler_.is_open();
+  return !lost_.empty() || next_queued_ < (spares_block ? buffer_.first_of_newest_block() : buffer_.end());
 }
 
 Instant OutboundStream::waits_since() {
@@ -458,8 +458,9 @@ void OutboundStream::return_spanning(std::uint64_t first, bool is_undelivered, I
 }
 
 void OutboundStream::hand_back(ByteView record, Duration kept, bool is_undelivered) {
+  const auto packets = static_cast<std::uint8_t>(packets_in_record(record));
   if (!is_undelivered) record = record.first(std::min(record.size(), ReturnedRecord::kStartBytes));
-  returned_.push_back({{record.begin(), record.end()}, kept, is_undelivered, port_});
+  returned_.push_back({{record.begin(), record.end()}, kept, is_undelivered, port_, packets});
 }
 
 // The earlier pieces of a record stay for as long as a later one may be withdrawn.

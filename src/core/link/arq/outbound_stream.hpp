@@ -32,6 +32,7 @@ struct ReturnedRecord {
   bool is_undelivered =
       false;          // Proved so. Otherwise the neighbour may have it, and it must go nowhere else.
   PortNumber port{};  // Of the link. The trail may name its bundle.
+  std::uint8_t packets = 1;
 };
 
 class OutboundStream {
@@ -59,7 +60,7 @@ class OutboundStream {
     std::uint64_t first = 0;
     Strand strand{};
   };
-  // With `closed_only`, a datagram that is still being filled does not count.
+  // With `closed_only`, the block that is still being filled does not count.
   bool has_work(bool closed_only);
   // Since when its work has waited, if it has any.
   Instant waits_since();

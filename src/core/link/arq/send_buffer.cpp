@@ -13,6 +13,7 @@ ScratchBuffer SendBuffer::make_ring(std::size_t size) {
 }
 
 std::uint8_t* SendBuffer::start_block(std::size_t datagram_bytes) {
+  newest_block_ = end_;
   if (std::exchange(expects_only_one_, false)) spare_.emplace_back(datagram_bytes);
   if (spare_.empty()) spare_.emplace_back(block_bytes_);
   if (blocks_.full()) blocks_.set_capacity(2 * blocks_.capacity() + 1);

@@ -47,6 +47,7 @@ class SendBuffer {
   // Counters run from 1. Those in [first(), end()) are kept.
   std::uint64_t first() const { return first_; }
   std::uint64_t end() const { return end_; }
+  std::uint64_t first_of_newest_block() const { return newest_block_; }
   KeptDatagram& operator[](std::uint64_t counter) { return ring()[counter & mask_]; }
   const KeptDatagram& operator[](std::uint64_t counter) const { return ring()[counter & mask_]; }
   Instant oldest_begun() const { return first_ < end_ ? (*this)[first_].begun : kNever; }
@@ -97,6 +98,7 @@ class SendBuffer {
   std::size_t bytes_in_blocks_ = 0;
   std::uint64_t first_ = 1;
   std::uint64_t end_ = 1;
+  std::uint64_t newest_block_ = 1;
   ScratchBuffer ring_ = make_ring(kSmallestRing);  // By the counter's low bits.
   std::uint64_t mask_ = kSmallestRing - 1;
   boost::circular_buffer<Block> blocks_;

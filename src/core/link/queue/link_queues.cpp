@@ -1,5 +1,6 @@
 #include "core/link/queue/link_queues.hpp"
 
+#include "core/link/arq/reassembler.hpp"
 #include "core/link/base/link_constants.hpp"
 #include "core/link/rate/stated_pace.hpp"
 
@@ -52,9 +53,22 @@ void LinkQueues::review(double rate, std::uint64_t repairs_so_far) {
 
 // A jumbo datagram would hold a slow link for longer than a queue should, and be too coarse a measure of it.
 void LinkQueues::size_datagrams(double rate) {
-  const double in_a_millisecond = std::min({rate, capacity_, rates_->pace()}) * (1ms / 1.0s);
+  known_rate_ = std::min({rate, capacity_, rates_->pace()});
+  const double in_a_millisecond = known_rate_ * (1ms / 1.0s);
   const double size = std::min<double>(std::max<double>(in_a_millisecond, kUsualDatagram), datagram_size_);
   for_each([&](ClassQueue& queue) { queue.stream.bundler().limit_size(static_cast<std::size_t>(size)); });
+}
+
+// The next router passes on nothing of a frame until it has all, so one must cross quickly, and seldom wait
+// for a repair.
+bool LinkQueues::takes_frames(ClassQueue& queue, double loss) const {
+  constexpr double kLeastRate = kMaxFrameRecordSize / (500us / 1.0s);
+  constexpr double kMostLoss = 0.001;
+  constexpr std::size_t kLeastRoomForFrames = 1024;
+  const std::size_t room = queue.stream.bundler().room_in_a_datagram();
+  return !queue.is_guarded && std::min({known_rate_, capacity_, queue.own_pace}) >= kLeastRate &&
+         loss <= kMostLoss && room >= kLeastRoomForFrames &&
+         queue.stream.datagrams_kept() * room < Reassembler::kMostBytesOfFrames;
 }
 
 bool LinkQueues::waits_for_capacity() {

@@ -49,6 +49,8 @@ class LinkQueues {
   // Whether it has a backlog behind the stated capacity, and not behind a pace that may be wrong.
   bool waits_for_capacity();
   std::size_t datagram_size() const { return datagram_size_; }
+  // `loss` is the share of its datagrams that the link loses.
+  bool takes_frames(ClassQueue& queue, double loss) const;
 
   ClassQueue& of(TrafficClass traffic_class) {
     std::unique_ptr<ClassQueue>& queue = queues_[raw(traffic_class)];
@@ -92,6 +94,7 @@ class LinkQueues {
   bool is_in_backlog_ = false;  // It knows of something that waits here.
 
   double capacity_ = kUnpaced;
+  double known_rate_ = kUnpaced;  // At the last review.
   std::shared_ptr<LinkSession::Shared> shared_;
   Pacer line_{shared_->line_free_at};
 };
