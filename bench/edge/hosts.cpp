@@ -8,10 +8,14 @@
 
 namespace plantain {
 
-FileDescriptor Host::open_socket(int type) const {
+void Host::enter() const {
   const FileDescriptor name(checked(::open(("/run/netns/" + space).c_str(), O_RDONLY | O_CLOEXEC), space));
   checked(::setns(name.get(), CLONE_NEWNET), "setns");
-  return FileDescriptor(checked(::socket(AF_INET, type, 0), "socket"));
+}
+
+FileDescriptor Host::open_socket(int type, int family) const {
+  enter();
+  return FileDescriptor(checked(::socket(family, type, 0), "socket"));
 }
 
 void Host::pin_thread(std::size_t number) const {

@@ -16,8 +16,9 @@ struct Host {
   std::string space;
   std::vector<int> cores;
 
-  // Leaves the calling thread in the namespace.
-  FileDescriptor open_socket(int type) const;
+  // Both leave the calling thread in the namespace.
+  void enter() const;
+  FileDescriptor open_socket(int type, int family = AF_INET) const;
   void pin_thread(std::size_t number) const;
 };
 

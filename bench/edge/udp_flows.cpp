@@ -14,7 +14,6 @@ namespace {
 constexpr std::size_t kFlows = 64;
 constexpr std::size_t kHeaders = 28;
 constexpr Duration kTooLate = 50ms;
-constexpr std::array<std::size_t, 12> kImix{64, 64, 64, 64, 64, 64, 64, 576, 576, 576, 576, 1400};
 
 // Begins each datagram. Its size and the rest of its bytes follow from this.
 struct Label {
