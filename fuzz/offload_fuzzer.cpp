@@ -1,4 +1,5 @@
 // Packets from a TUN device, each after its offload header, are cut into segments and joined again.
+#include "core/forward/tcp_frame.hpp"
 #include "fuzzer.hpp"
 #include "runtime/tun/joined_frames.hpp"
 #include "samples.hpp"
@@ -43,12 +44,13 @@ bool decode(ByteView input) {
     while (!frames.add(packet, true)) take_frames();
     ++waiting;
   };
+  const auto offer_frame = [&](ByteView bytes) { TcpFrame::parse(bytes).value().for_each_segment(offer); };
 
   bool all_finished = true;
   for (Bytes& read : messages_in(input)) {
     if (read.size() < sizeof(OffloadHeader)) continue;
     all_finished &= finish_offloads(load<OffloadHeader>(read.data()),
-                                    MutableByteView(read).subspan(sizeof(OffloadHeader)), offer);
+                                    MutableByteView(read).subspan(sizeof(OffloadHeader)), offer, offer_frame);
   }
   take_frames();
   return all_finished;

@@ -108,6 +108,7 @@ class WiredRouters {
   std::function<bool(int from, int to)> is_cut = [](int, int) { return false; };
   std::vector<int> visits;
   std::vector<Delivery> deliveries;
+  std::size_t frames_delivered = 0;  // Their segments are among the deliveries.
   std::vector<ProbeAnswer> answers;
 
  private:
@@ -132,6 +133,10 @@ class WiredRouters {
     void judge(const LinkVerdict& /*verdict*/) override {}
     void deliver(ByteView packet) override {
       network.deliveries.push_back({id, {packet.begin(), packet.end()}, network.last_mark_});
+    }
+    void deliver_frame(const TcpFrame& frame) override {
+      ++network.frames_delivered;
+      ForwarderShell::deliver_frame(frame);
     }
     void probe_answered(const ProbeAnswer& answer) override { network.answers.push_back(answer); }
     void observe(const PacketEvent& event) override {

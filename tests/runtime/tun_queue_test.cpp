@@ -48,6 +48,7 @@ struct Tun : testing::TestWithParam<IpFamily> {
     store_be16(&packet[tcp + 16], transport_checksum(packet));
     if (is_ipv4(packet)) {
       store_be16(&packet[4], 0xfffe + index);
+      store_be16(&packet[kIpv4FragmentOffset], kDontFragment);
       set_ipv4_checksum(packet);
     }
     return packet;
@@ -84,16 +85,25 @@ struct Tun : testing::TestWithParam<IpFamily> {
     return frames;
   }
 
+  void for_each_accepted(ByteView bytes, absl::FunctionRef<void(ByteView)> visit) {
+    if (!queue->offers_tcp_frame()) return visit(bytes);
+    ++tcp_frames;
+    TcpFrame::parse(bytes).value().for_each_segment(visit);
+  }
+
   std::vector<Bytes> read(const std::vector<Bytes>& frames) {
     std::vector<Bytes> packets;
     for (const Bytes& frame : frames) {
       checked(::write(kernel.get(), frame.data(), frame.size()), "write");
-      queue->read([&](ByteView packet) { packets.emplace_back(packet.begin(), packet.end()); });
+      queue->read([&](ByteView bytes) {
+        for_each_accepted(bytes, [&](ByteView packet) { packets.emplace_back(packet.begin(), packet.end()); });
+      });
     }
     return packets;
   }
 
   Instant now{1h};
+  std::size_t tcp_frames = 0;
   IoCounters counters;
   FileDescriptor kernel;
   std::optional<TunQueue> queue;
@@ -128,8 +138,10 @@ TEST_P(Tun, ATapsFramesNameTheEgressOfTheirPackets) {
   }
   std::vector<std::pair<int, Bytes>> found;
   const auto note = [&](MutableByteView packets) {
-    for_each_ip_packet(packets, [&](ByteView packet) {
-      found.emplace_back(raw(queue->named()), Bytes(packet.begin(), packet.end()));
+    for_each_ip_packet(packets, [&](ByteView bytes) {
+      for_each_accepted(bytes, [&](ByteView packet) {
+        found.emplace_back(raw(queue->named()), Bytes(packet.begin(), packet.end()));
+      });
     });
   };
   while (queue->read(note).has_more) continue;
@@ -145,6 +157,17 @@ TEST_P(Tun, AFrameThatEndsShortIsCutSo) {
   set_ip_length(packet);
   store_be16(&packet[ip_header_size(packet) + tcp::kChecksum], transport_checksum(packet, true));
   EXPECT_THAT(read({frame}), testing::ElementsAre(segment(0), segment(1), last));
+  EXPECT_EQ(tcp_frames, 1);
+}
+
+TEST_P(Tun, ATcpFrameIsWrittenAsItWasReadAndAfterWhatWaited) {
+  const Bytes joined = deliver({segment(1), segment(2), segment(3, kMss, 0x18)}).at(0);
+  checked(::write(kernel.get(), joined.data(), joined.size()), "write");
+  queue->deliver(segment(0));
+  queue->read([&](ByteView bytes) { queue->deliver(TcpFrame::parse(bytes).value()); });
+  const std::vector<Bytes> written = deliver({});
+  ASSERT_EQ(written.size(), 2);
+  EXPECT_EQ(written[1], joined);
 }
 
 // It may fit a circuit that the others do not.

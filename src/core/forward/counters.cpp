@@ -16,7 +16,7 @@ std::string_view to_string(Downgrade reason) {
 std::string_view to_string(PacketTotal total) {
   return name_of(total, "admitted", "stamped", "delivered", "delivered_marked", "held", "icmp_sent",
                  "icmp_suppressed", "taken_back", "rerouted", "stamped_in_transit", "completed",
-                 "fragments_withheld", "signalled");
+                 "fragments_withheld", "signalled", "sent_in_frames");
 }
 
 void ForwardCounters::sample(PacketDrop drop, Downgrade downgrade, ByteView packet, Address way) {

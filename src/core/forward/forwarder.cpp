@@ -257,6 +257,7 @@ class Forwarder::Engine {
     if (queue == nullptr || is_short_of_memory_ || size + kTrailHopSize > kMaxFrameRecordSize) return false;
     accounts_.settle_frame(record, frame, arrival, port);
     counters_.passed_on.add(arrival.port != PortNumber::kNone ? frame.segments() : 0);
+    counters_.packets[PacketTotal::kSentInFrames].add(frame.segments());
     record.header.size = size;
     send(record, {link, queue, {table_.self, in_trail}, {}, tos});
     return true;
