@@ -15,6 +15,7 @@
 #include "core/forward/no_egress.hpp"
 #include "core/forward/path_following.hpp"
 #include "core/forward/prefix_table.hpp"
+#include "core/forward/probes.hpp"
 #include "core/forward/report_courier.hpp"
 #include "core/forward/sender_signals.hpp"
 #include "core/forward/stamping.hpp"
@@ -140,16 +141,8 @@ class Forwarder::Engine {
     pass_frame(record, *frame, {}, 0);
   }
 
-  void send_probe(const Probe& probe) {
-    const ProbeBody body{probe.token, probe.hop_limit};
-    Record record{{.kind = RecordKind::kProbe, .egress = probe.egress}, {}, bytes_of(body)};
-    if (probe.path_id.size() > kMaxPathIdSize) return;
-    begin(record);
-    if (table_.mode == Mode::kMultipath) set_stamp(record, {probe.path_id});
-    forward(record, {});
-  }
-
   void set_short_of_memory(bool is_short) { is_short_of_memory_ = is_short; }
+  Probes& probes() { return probes_; }
   Links& links() { return links_; }
   SenderSignals& signals() { return signals_; }
   const ForwardCounters& counters() const { return counters_; }
@@ -299,8 +292,9 @@ class Forwarder::Engine {
     counters_.packets[PacketTotal::kSignalled].add();
   }
 
-  void originate(Record& record) {
+  void originate(Record& record, ByteView path_id) {
     begin(record);
+    if (table_.mode == Mode::kMultipath) set_stamp(record, {path_id});
     forward(record, {});
   }
 
@@ -484,7 +478,7 @@ class Forwarder::Engine {
   void route(Record& record, Arrival arrival) {
     Decision decision = next_hop_.decide(record);
     if (record.header.kind != RecordKind::kIpPacket) {
-      const std::optional<Decision> onward = handle_own_kinds(record, decision);
+      const std::optional<Decision> onward = probes_.handle(record, decision);
       if (!onward) return;
       decision = *onward;
     } else if ((decision.drop == PacketDrop::kTrail && hold(record, arrival)) ||
@@ -700,41 +694,6 @@ class Forwarder::Engine {
     return decision.port == PortNumber::kNone && decision.drop == PacketDrop::kNone;
   }
 
-  // Null if the record's way ends here. By value, so that the caller's can stay in registers.
-  [[gnu::noinline]] std::optional<Decision> handle_own_kinds(Record record, Decision decision) {
-    if (record.header.kind > RecordKind::kLinkReport) return decision;
-    if (record.payload.size() < sizeof(ProbeBody)) return Decision{.drop = PacketDrop::kMalformedRecord};
-    const auto body = load<ProbeBody>(record.payload.data());
-    if (record.header.kind == RecordKind::kProbe) {
-      if (!is_for_this_router(decision) && record.header.hops < body.hop_limit) return decision;
-      answer_probe(record, body);
-    } else {
-      if (!is_for_this_router(decision)) return decision;
-      report_answer(body, record.payload.subspan(sizeof body));
-    }
-    return std::nullopt;
-  }
-
-  void answer_probe(const Record& probe, ProbeBody body) {
-    body.mark = probe.header.mark;
-    body.responder = table_.self;
-    const ByteView trail = probe.trail.bytes();
-    std::array<std::uint8_t, sizeof body + kMaxHops * kTrailHopSize> payload;
-    store(payload.data(), body);
-    std::copy(trail.begin(), trail.end(), &payload[sizeof body]);
-    const RouterId asker = trail.empty() ? table_.self : probe.trail[0].router;
-    Record answer{{.kind = RecordKind::kProbeAnswer, .egress = asker}};
-    answer.payload = ByteView(payload).first(sizeof body + trail.size());
-    originate(answer);
-  }
-
-  void report_answer(const ProbeBody& body, ByteView trail_bytes) {
-    const TrailView trail(trail_bytes.data(), trail_bytes.size() / kTrailHopSize);
-    ProbeAnswer answer{body.token, body.responder, Downgrade{body.mark}};
-    for (std::size_t hop = 0; hop < trail.hops(); ++hop) answer.trail.push_back(trail[hop]);
-    shell_.probe_answered(answer);
-  }
-
   const ForwarderSettings settings_;
   ForwarderShell& shell_;
   ForwardingTable table_;
@@ -761,6 +720,7 @@ class Forwarder::Engine {
   CustomerEdge edge_{table_, shell_, counters_, settings_.observer,
                      std::bind_front(&Engine::wait_to_enter, this)};
   PacketAccounts accounts_{table_, counters_, settings_.observer};
+  Probes probes_{table_, shell_, std::bind_front(&Engine::originate, this)};
   Egress egress_{table_, shell_, counters_, accounts_, edge_};
 };
 
@@ -783,7 +743,7 @@ void Forwarder::inject(MutableByteView ip_packets, Duration waited, RouterId nam
 void Forwarder::inject_frame(MutableByteView frame, Duration waited, RouterId named) {
   engine_->inject_frame(frame, waited, named);
 }
-void Forwarder::send_probe(const Probe& probe) { engine_->send_probe(probe); }
+void Forwarder::send_probe(const Probe& probe) { engine_->probes().send(probe); }
 Instant Forwarder::advance() { return engine_->advance(); }
 
 void Forwarder::note_overflow() { engine_->links().note_overflow(); }
