@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <functional>
+#include <stop_token>
 
 #include "edge/traffic.hpp"
 

@@ -1,6 +1,7 @@
 #include "runtime/tun/tun_queue.hpp"
 
 #include <net/ethernet.h>
+#include <netinet/in.h>
 #include <sys/uio.h>
 
 #include <array>
