@@ -1,6 +1,7 @@
 """Four network namespaces in a line: a client, two edge routers and a server. Needs root."""
 import json
 import os
+import socket
 import subprocess
 import tempfile
 import time
@@ -57,7 +58,7 @@ class Rig:
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="plantain-edge-")))
         self.spaces: list[str] = []
         self.daemons: list[subprocess.Popen[bytes]] = []
-        self.routers: list[tuple[Path, int, int, list[int]]] = []  # Programs, id, process and cores.
+        self.routers: list[tuple[int, int, list[int]]] = []  # Id, process and cores.
         self.write("keys", f'[[key]]\nid = 1\nsecret = "{os.urandom(32).hex()}"\n')
 
     def take_cores(self, count: int) -> list[int]:
@@ -95,18 +96,20 @@ class Rig:
         lines = [f"id = {router}", 'key_file = "keys"', 'metrics = "off"', f"workers = {len(cores)}"]
         config = self.write(f"{router}.toml", "\n".join(lines + settings) + "\n")
         process = self.start(space, cores, programs / "plantaind", config)
-        self.routers.append((programs, router, process, cores))
+        self.routers.append((router, process, cores))
 
-    def has_converged(self, programs: Path, router: int) -> bool:
-        shown = subprocess.run([programs / "plantain", "show", "status", "--json",
-                                "--socket", self.folder / f"{router}.sock"], capture_output=True)
-        status = json.loads(shown.stdout) if shown.returncode == 0 else {}
+    def has_converged(self, router: int) -> bool:
+        with socket.socket(socket.AF_UNIX) as control:
+            if control.connect_ex(str(self.folder / f"{router}.sock")) != 0:
+                return False
+            control.sendall(b'{"command": "status"}\n')
+            status = json.loads(control.makefile().readline()).get("result", {})
         return bool(status.get("idle") and status["reachable_routers"] == len(self.routers))
 
     def settle(self) -> None:
         """Waits for the routers, and gives each worker a core."""
-        for programs, router, process, cores in self.routers:
-            self.wait_for("convergence", lambda: self.has_converged(programs, router))
+        for router, process, cores in self.routers:
+            self.wait_for("convergence", lambda: self.has_converged(router))
             workers = sorted(int(task.name) for task in Path(f"/proc/{process}/task").iterdir()
                              if (task / "comm").read_text() == "data\n")
             for worker, core in zip(workers, cores):

@@ -328,8 +328,8 @@ TEST_P(Tun, OrdinaryPacketsAreReadTogetherAndStayBeforeALongOne) {
   for (const Bytes& frame : deliver(packets))
     checked(::write(kernel.get(), frame.data(), frame.size()), "write");
   std::vector<Bytes> accepted;
-  EXPECT_EQ(queue->read([&](ByteView bytes) { accepted.emplace_back(bytes.begin(), bytes.end()); }).frames,
-            3);
+  const auto note = [&](ByteView bytes) { accepted.emplace_back(bytes.begin(), bytes.end()); };
+  EXPECT_EQ(queue->read([&](ByteView bytes) { for_each_accepted(bytes, note); }).frames, 3);
   Bytes both = packets[0];
   append_bytes(both, packets[1]);
   EXPECT_THAT(accepted, testing::ElementsAre(both, packets[2], packets[3]));
@@ -346,13 +346,11 @@ TEST_P(Tun, OnceThereIsVoiceItPassesLongFramesAndTheRestStayInOrder) {
   for (const std::ptrdiff_t place : {5, 2}) {
     for (const Bytes& frame : frames) checked(::write(kernel.get(), frame.data(), frame.size()), "write");
     packets.clear();
-    while (queue
-               ->read([&](ByteView bytes) {
-                 for_each_ip_packet(
-                     bytes, [&](ByteView packet) { packets.emplace_back(packet.begin(), packet.end()); });
-               })
-               .has_more)
-      continue;
+    const auto note = [&](ByteView packet) { packets.emplace_back(packet.begin(), packet.end()); };
+    const auto accept = [&](ByteView bytes) {
+      for_each_ip_packet(bytes, [&](ByteView each) { for_each_accepted(each, note); });
+    };
+    while (queue->read(accept).has_more) continue;
     std::vector<Bytes> expected = bulk;
     expected.insert(expected.begin() + place, voice);
     EXPECT_TRUE(packets == expected) << place;
