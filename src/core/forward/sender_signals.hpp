@@ -7,6 +7,7 @@
 #include "common/base/time.hpp"
 #include "core/forward/ecn.hpp"
 #include "core/forward/tcp_frame.hpp"
+#include "core/forward/tunnels.hpp"
 #include "core/link/queue/minorities.hpp"
 
 namespace plantain {
@@ -16,8 +17,8 @@ class SenderSignals {
   // A window of TCP shrinks as the root of the share that is signalled, so the share is a square, as in RFC
   // 9332.
   void set_standing_wait(Duration wait) {
-    const double root = std::min<double>(wait / 1.0ms, kLongestWaitMs) / kScaleMs;
-    share_ = root * root;
+    const double root = wait / 1.0ms / kScaleMs;
+    share_ = std::min(root * root, kLargestShare);
     is_flooded_ = wait / 1.0ms >= kLongestWaitMs;
   }
 
@@ -29,19 +30,31 @@ class SenderSignals {
   }
 
  private:
-  static constexpr double kScaleMs = 400;
+  static constexpr double kScaleMs = 100;
+  static constexpr double kLargestShare = 1.0 / 64;
   // What slows no sender by then must come from senders that do not listen.
   static constexpr double kLongestWaitMs = 50;
+
+  static bool holds_tcp(ByteView packet) {
+    if (first_protocol(packet) == IPPROTO_TCP) return true;
+    if (ip_packet_size(packet) == 0) return false;
+    const Transport transport = transport_of(packet);
+    const ByteView inner = transport.is_fragment ? ByteView{} : packet_inside(transport);
+    // The length keeps random bytes from passing for a tunnel's.
+    return !inner.empty() && first_protocol(inner) == IPPROTO_TCP && ip_packet_size(inner) == inner.size();
+  }
 
   // Only what is known to slow its sender down. Squaring its size makes all sizes fill the same queue.
   [[gnu::noinline]] bool is_due(ByteView packet, std::size_t bytes_each, std::size_t count) {
     if (packet.size() < kIpv6HeaderSize) return false;
-    const Minorities::Kind kind = Minorities::kind_of(packet, tos_of(packet));
+    const bool is_tcp = holds_tcp(packet);
+    Minorities::Kind kind = Minorities::kind_of(packet, tos_of(packet));
+    if (is_tcp && kind == Minorities::kOther) kind = Minorities::kTcp;
     minorities_.note_passed(kind, count * bytes_each);
     if (is_flooded_ && kind == Minorities::kTcp && minorities_.include(kind)) return false;
-    if (first_protocol(packet) != IPPROTO_TCP && (tos_of(packet) & kEcnBits) == 0) return false;
+    if (!is_tcp && (tos_of(packet) & kEcnBits) == 0) return false;
     const double size = static_cast<double>(bytes_each) / kCustomerMtu;
-    owed_ += static_cast<double>(count) * std::min(share_ * size * size, kLongestWaitMs / kScaleMs * kLongestWaitMs / kScaleMs);
+    owed_ += static_cast<double>(count) * std::min(share_ * size * size, kLargestShare);
     if (owed_ < 1) return false;
     owed_ = count > 1 ? std::min(owed_ - 1, 1.0) : 0;
     return true;

@@ -18,6 +18,7 @@ class StandingWait {
   Duration excess_{};
   Instant last_read_{};
   Instant excused_until_{};
+  Instant last_stood_ = Instant::min();
 };
 
 }  // namespace plantain
