@@ -33,12 +33,11 @@ unsigned own_lane(const LinkContext& context, RouterId neighbor) {
 
 bool has_sound_place(ByteView body, std::uint64_t counter) {
   if (body.size() < sizeof(DataPrefix)) return false;
-  const auto [place, bytes] = piece_in(body);
+  const auto [continued, offset, back, bytes] = piece_in(body);
   const bool is_long = bytes.size() + sizeof(DataPrefix) < body.size();
-  return place.continued == 0 ||
-         (place.continued <= bytes.size() && place.offset >= sizeof(RecordHeader) &&
-          std::size_t{place.offset} + place.continued <= (is_long ? kMaxFrameRecordSize : kMaxRecordSize) &&
-          place.back != 0 && place.back < counter);
+  return continued == 0 || (continued <= bytes.size() && offset >= sizeof(RecordHeader) &&
+                            offset + continued <= (is_long ? kMaxFrameRecordSize : kMaxRecordSize) &&
+                            back != 0 && back < counter);
 }
 
 // TCP slows down for a loss of under a tenth.

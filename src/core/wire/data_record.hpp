@@ -22,19 +22,26 @@ struct [[gnu::packed]] DataPrefix {
 };
 static_assert(sizeof(DataPrefix) == 14, "copied to and from the wire as it is");
 
-// What follows a data datagram's prefix.
+// A data datagram's StreamPlace, and its part of the stream. The fields are whole words, since narrow ones are
+// stored singly and loaded together, which stalls the processor.
 struct StreamPiece {
-  StreamPlace place;
+  std::size_t continued;
+  std::size_t offset;
+  std::size_t back;
   ByteView bytes;
 };
 
 // `body` has a prefix.
 inline StreamPiece piece_in(ByteView body) {
-  const StreamPlace place = load<PackedPlace>(&body[offsetof(DataPrefix, place)]).unpacked();
-  const ByteView bytes = body.subspan(sizeof(DataPrefix));
-  if (place.offset != LongPlace::kMark || bytes.size() < sizeof(LongPlace)) return {place, bytes};
-  const auto [continued, offset] = load<LongPlace>(bytes.data());
-  return {{continued, offset, place.continued}, bytes.subspan(sizeof(LongPlace))};
+  auto [continued, offset, back] = load<PackedPlace>(&body[offsetof(DataPrefix, place)]).unpacked();
+  ByteView bytes = body.subspan(sizeof(DataPrefix));
+  if (offset == LongPlace::kMark && bytes.size() >= sizeof(LongPlace)) {
+    const auto place = load<LongPlace>(bytes.data());
+    back = std::exchange(continued, place.continued);
+    offset = place.offset;
+    bytes = bytes.subspan(sizeof place);
+  }
+  return {continued, offset, back, bytes};
 }
 
 // A router passes on a kind that it does not know, and the egress drops it.

@@ -69,7 +69,8 @@ class InboundStream {
   // completes. False if the rest of it makes no sense.
   template <typename Handle>
   bool unpack(std::uint64_t counter, ByteView body, const Crossing& crossing, Handle handle) {
-    const auto [place, stream] = piece_in(body);
+    const StreamPiece place = piece_in(body);
+    const ByteView stream = place.bytes;
     const auto add_piece = [&](std::uint64_t first, std::size_t offset, ByteView piece) {
       const Reassembler::Partial* whole = pieces_.add(first, offset, piece, crossing.is_congested);
       if (whole == nullptr) return;

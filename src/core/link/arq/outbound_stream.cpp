@@ -24,7 +24,8 @@ Duration scatter_of(std::uint64_t counter, const KeptDatagram& datagram, Duratio
 
 StreamPlace place_of(const KeptDatagram& datagram) {
   // The size of one that is still open is not yet set.
-  return piece_in({datagram.bytes + kHeaderSize, sizeof(DataPrefix) + sizeof(LongPlace)}).place;
+  const StreamPiece piece = piece_in({datagram.bytes + kHeaderSize, sizeof(DataPrefix) + sizeof(LongPlace)});
+  return {std::uint16_t(piece.continued), std::uint16_t(piece.offset), std::uint16_t(piece.back)};
 }
 
 ByteView stream_of(const KeptDatagram& datagram) { return piece_in(body_of(datagram.view())).bytes; }
