@@ -1,5 +1,5 @@
-// A customer's long TCP packet is made a frame and cut, and a neighbour sends the same bytes as a frame's record.
-// The input is the size of a segment's payload, how many bytes are to follow, and the packet's start.
+// A customer's long TCP packet is made a frame and cut, and a neighbour sends the same bytes as a frame's
+// record. The input is the size of a segment's payload, how many bytes are to follow, and the packet's start.
 #include "core/forward/tcp_frame.hpp"
 #include "forwarder_rig.hpp"
 
@@ -15,8 +15,11 @@ void send_as_record(ForwarderRig& rig, RouterId egress, ByteView payload) {
   constexpr std::size_t kPiece = 9000;
   const std::size_t size = sizeof(RecordHeader) + payload.size() + kTrailHopSize;
   Bytes record;
-  append(record, RecordHeader{.size = static_cast<std::uint16_t>(size), .egress = egress, .to_router = egress,
-                              .hops = 1, .flags = RecordHeader::kFrame});
+  append(record, RecordHeader{.size = static_cast<std::uint16_t>(size),
+                              .egress = egress,
+                              .to_router = egress,
+                              .hops = 1,
+                              .flags = RecordHeader::kFrame});
   append_bytes(record, payload);
   append(record, RouterId{2}, PortNumber{1});
   for (std::size_t offset = 0; offset < size; offset += kPiece) {

@@ -41,7 +41,8 @@ FileDescriptor make_device(const Host& host, std::string_view name) {
       under_way.pop_front();
     }
     if (next + kLargest > ring.size()) next = 0;
-    const std::size_t oldest = under_way.empty() ? ring.size() : under_way.front().second.data() - ring.data();
+    const std::size_t oldest =
+        under_way.empty() ? ring.size() : under_way.front().second.data() - ring.data();
     if (oldest >= next && oldest < next + kLargest) continue;
     const ssize_t size = ::read(from.get(), &ring[next], kLargest);
     if (size <= 0) continue;

@@ -19,7 +19,8 @@ class Customer {
 
   std::size_t receive(Window& window) {
     std::size_t count = 0;
-    for (ssize_t size = 0; (size = ::recv(socket_.get(), buffer_.data(), buffer_.size(), MSG_DONTWAIT)) > 0;) {
+    for (ssize_t size = 0;
+         (size = ::recv(socket_.get(), buffer_.data(), buffer_.size(), MSG_DONTWAIT)) > 0;) {
       for (ByteView rest = ByteView(buffer_).first(size); !rest.empty(); ++count) {
         const std::size_t claimed = rest.size() >= 4 ? rest[2] << 8 | rest[3] : 0;
         const ByteView packet = claimed != 0 && claimed <= rest.size() ? rest.first(claimed) : rest;
@@ -66,7 +67,9 @@ nlohmann::json run_hub_flows(const Host& host, unsigned neighbors, const WindowJ
       for (Customer& customer : share) count += customer.receive(window);
       return count;
     };
-    turns.push_back({receive, [&, next = std::size_t{0}]() mutable { return share[next++ % share.size()].send(window); }});
+    turns.push_back({receive, [&, next = std::size_t{0}]() mutable {
+                       return share[next++ % share.size()].send(window);
+                     }});
   }
   return window.run(host, turns, time);
 }

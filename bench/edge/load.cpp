@@ -29,15 +29,18 @@ int main(int count, char** arguments) try {
                                      ->check(CLI::Range(64, 1500) | CLI::Range(0, 0));
   app.add_option("--burst", udp.burst, "Datagrams in each call")->check(CLI::Range(1, 44));
   app.add_option("--rate", udp.rate, "Datagrams a second; default all that the client can");
-  const CLI::Option* sends_flows = app.add_option("--flows", window.size, "Their packets' size, or 0 for IMIX")
-                                       ->check(CLI::Range(64, 1500) | CLI::Range(0, 0));
-  app.add_option("--hub", neighbors, "IMIX among so many access ports, with no server")->check(CLI::Range(2, 16));
+  const CLI::Option* sends_flows =
+      app.add_option("--flows", window.size, "Their packets' size, or 0 for IMIX")
+          ->check(CLI::Range(64, 1500) | CLI::Range(0, 0));
+  app.add_option("--hub", neighbors, "IMIX among so many access ports, with no server")
+      ->check(CLI::Range(2, 16));
   app.add_option("--under-way", window.under_way, "Packets of --flows or --hub")->check(CLI::PositiveNumber);
   app.add_flag("--one-pair", window.is_one_pair, "--flows have the same addresses");
   app.add_flag("--sinks-by-flow", window.sinks_by_flow, "The egress may move a flow between its cores");
   app.add_option("--echoes", echoes, "With these DSCPs")->check(CLI::Range(0, 63));
   CLI11_PARSE(app, count, arguments);
-  if (neighbors == 0 && (hosts.server.space.empty() || hosts.server.cores.empty() || hosts.server_address.empty()))
+  if (neighbors == 0 &&
+      (hosts.server.space.empty() || hosts.server.cores.empty() || hosts.server_address.empty()))
     throw std::invalid_argument("--server, --server-cores and --address are needed");
   if (udp.burst > 1 && udp.size == 0) throw std::invalid_argument("a burst's datagrams need one size");
 

@@ -1,5 +1,5 @@
-// The client writes frames to its device, and the server reads them from a ring for each of the egress's cores.
-// So the routers pay for no customer's socket.
+// The client writes frames to its device, and the server reads them from a ring for each of the egress's
+// cores. So the routers pay for no customer's socket.
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <net/if.h>
@@ -34,7 +34,8 @@ class Sink {
     checked(ring == MAP_FAILED ? -1 : 0, "mmap");
     ring_ = static_cast<std::uint8_t*>(ring);
     bind_to(socket_, "west", ETH_P_IP);
-    set_packet_option(socket_, PACKET_FANOUT, 1 | (is_by_flow ? PACKET_FANOUT_HASH : PACKET_FANOUT_CPU) << 16);
+    set_packet_option(socket_, PACKET_FANOUT,
+                      1 | (is_by_flow ? PACKET_FANOUT_HASH : PACKET_FANOUT_CPU) << 16);
   }
 
   std::size_t receive(Window& window) {
@@ -106,7 +107,8 @@ nlohmann::json run_many_flows(const Hosts& hosts, const WindowJob& job, Duration
   for (std::size_t i = 0; i < both.cores.size(); ++i) {
     const auto sink = std::make_shared<Sink>(hosts.server, job.sinks_by_flow);
     const auto source = std::make_shared<Source>(hosts.client, i * flows, flows);
-    turns.push_back({[&, sink] { return sink->receive(window); }, [&, source] { return source->send(window); }});
+    turns.push_back(
+        {[&, sink] { return sink->receive(window); }, [&, source] { return source->send(window); }});
   }
   return window.run(both, turns, time);
 }

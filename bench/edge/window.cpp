@@ -29,14 +29,13 @@ std::size_t Window::write(std::uint8_t* to, FlowName flow, std::uint32_t number)
   const std::size_t size = job_.size != 0 ? job_.size : kImix[draw % kImix.size()];
   const std::uint32_t source = job_.is_one_pair ? 2 : 256 + flow.index;
   const std::uint32_t ports = (20'000 + flow.index) << 16 | (job_.is_one_pair ? kVxlanPort : 9000);
-  const std::array<std::uint32_t, kHeaders / 4> words{
-      htonl(0x4500'0000 | size),
-      htonl(number << 16 | 0x4000),
-      htonl(0x4011'0000),
-      htonl(10 << 24 | (flow.from + 1) << 16 | source),
-      htonl(10 << 24 | (flow.to + 1) << 16 | 3),
-      htonl(ports),
-      htonl((size - kIpHeader) << 16)};
+  const std::array<std::uint32_t, kHeaders / 4> words{htonl(0x4500'0000 | size),
+                                                      htonl(number << 16 | 0x4000),
+                                                      htonl(0x4011'0000),
+                                                      htonl(10 << 24 | (flow.from + 1) << 16 | source),
+                                                      htonl(10 << 24 | (flow.to + 1) << 16 | 3),
+                                                      htonl(ports),
+                                                      htonl((size - kIpHeader) << 16)};
   store(to, words);
   store<std::uint16_t>(to + kChecksum, ~fold(add_few_words({to, kIpHeader})));
   store(to + kHeaders, Label{flow, number});
@@ -45,8 +44,10 @@ std::size_t Window::write(std::uint8_t* to, FlowName flow, std::uint32_t number)
 }
 
 void Window::check(ByteView packet) {
-  const auto [flow, number] = packet.size() >= kHeaders + sizeof(Label) ? load<Label>(&packet[kHeaders]) : Label{};
-  const std::size_t place = (flow.from * FlowName::kMostNetworks + flow.to) * FlowName::kOfEachPair + flow.index;
+  const auto [flow, number] =
+      packet.size() >= kHeaders + sizeof(Label) ? load<Label>(&packet[kHeaders]) : Label{};
+  const std::size_t place =
+      (flow.from * FlowName::kMostNetworks + flow.to) * FlowName::kOfEachPair + flow.index;
   std::array<std::uint8_t, 1500> wanted;
   const auto is_same = [&](std::size_t begin, std::size_t end) {
     return std::memcmp(&packet[begin], &wanted[begin], end - begin) == 0;
@@ -95,12 +96,14 @@ nlohmann::json Window::run(const Host& host, const std::vector<Turn>& turns, Dur
   const Instant start = Instant::clock::now();
   std::this_thread::sleep_for(time);
   const double nanoseconds = (Instant::clock::now() - start) / 1.0ns;
-  nlohmann::json result{{"kpps", 1e6 * double(arrived_ - arrived) / nanoseconds},
-                        {"window_full", double(nanoseconds_full_ - full) / nanoseconds / double(turns.size())}};
+  nlohmann::json result{
+      {"kpps", 1e6 * double(arrived_ - arrived) / nanoseconds},
+      {"window_full", double(nanoseconds_full_ - full) / nanoseconds / double(turns.size())}};
   is_sending_ = false;
   std::this_thread::sleep_for(100ms);
   threads.clear();
-  result.update({{"lost", sent_ - arrived_}, {"out_of_order", out_of_order_.load()}, {"corrupt", corrupt_.load()}});
+  result.update(
+      {{"lost", sent_ - arrived_}, {"out_of_order", out_of_order_.load()}, {"corrupt", corrupt_.load()}});
   return result;
 }
 

@@ -1,5 +1,6 @@
-// UDP of many flows, with a fixed number of packets under way. So its rate is the highest at which the slowest
-// worker loses none. A packet's every byte but its TTL and checksum follows from its flow and its number.
+// UDP of many flows, with a fixed number of packets under way. So its rate is the highest at which the
+// slowest worker loses none. A packet's every byte but its TTL and checksum follows from its flow and its
+// number.
 #pragma once
 
 #include <atomic>
@@ -41,8 +42,8 @@ class Window {
   void take_turns(const Turn& turn, const std::stop_token& stop);
 
   const WindowJob job_;
-  std::vector<std::uint32_t> latest_ =
-      std::vector<std::uint32_t>(std::size_t{FlowName::kOfEachPair} * FlowName::kMostNetworks * FlowName::kMostNetworks);
+  std::vector<std::uint32_t> latest_ = std::vector<std::uint32_t>(
+      std::size_t{FlowName::kOfEachPair} * FlowName::kMostNetworks * FlowName::kMostNetworks);
   alignas(64) std::atomic<std::int64_t> sent_ = 0;
   alignas(64) std::atomic<std::int64_t> arrived_ = 0;
   alignas(64) std::atomic<std::int64_t> given_up_ = 0;

@@ -1,4 +1,5 @@
-// Rule P9. Two networks get the same segments, one singly and one as a frame, and nobody may see a difference.
+// Rule P9. Two networks get the same segments, one singly and one as a frame, and nobody may see a
+// difference.
 #include <gmock/gmock.h>
 
 #include <random>
@@ -85,7 +86,8 @@ struct Frames : testing::TestWithParam<IpFamily> {
       counters.downgrades.for_each(note);
       note("passed on", counters.passed_on.value());
       for (std::size_t port = 0; const PortTraffic& each : counters.ports) {
-        for (int kind = 0; const Counter& counter : {each.packets_in, each.bytes_in, each.packets_out, each.bytes_out})
+        for (int kind = 0;
+             const Counter& counter : {each.packets_in, each.bytes_in, each.packets_out, each.bytes_out})
           note(fmt::format("port {}.{}", port, kind++), counter.value());
         ++port;
       }
@@ -105,7 +107,8 @@ struct Frames : testing::TestWithParam<IpFamily> {
   }
 
   void expect_alike(std::size_t deliveries, std::size_t frames, Duration time = 400ms) {
-    for (WiredRouters* network : {&singly, &whole}) network->run(), network->run_for(time), std::ranges::sort(network->visits);
+    for (WiredRouters* network : {&singly, &whole})
+      network->run(), network->run_for(time), std::ranges::sort(network->visits);
     EXPECT_EQ(whole.deliveries.size(), deliveries);
     EXPECT_EQ(whole.frames_delivered, frames);
     EXPECT_TRUE(deliveries_of(whole) == deliveries_of(singly));
@@ -244,7 +247,10 @@ TEST_P(Frames, ThatNeverLeftAreTakenBack) {
 }
 
 TEST_P(Frames, AreDowngradedAsTheirSegments) {
-  change([](WiredRouters& network) { network.use_path({1, 2, 9, 4}); network.routers.erase(9); });
+  change([](WiredRouters& network) {
+    network.use_path({1, 2, 9, 4});
+    network.routers.erase(9);
+  });
   offer({});
   expect_alike(45, 1);
   EXPECT_EQ(whole.at(2).counters().downgrades(Downgrade::kPortDown), 45);
@@ -323,7 +329,8 @@ TEST_P(Frames, NeedEqualSegmentsWithPlainHeaders) {
   };
   EXPECT_TRUE(is_taken_with(start + tcp::kChecksum, 2));
   for (const int count : {0, 1, 5, 12}) EXPECT_FALSE(is_taken_with(start + tcp::kChecksum, count)) << count;
-  for (const int flags : {0x00, 0x11, 0x12, 0x14, 0x30, 0x90}) EXPECT_FALSE(is_taken_with(start + tcp::kFlags, flags));
+  for (const int flags : {0x00, 0x11, 0x12, 0x14, 0x30, 0x90})
+    EXPECT_FALSE(is_taken_with(start + tcp::kFlags, flags));
   EXPECT_FALSE(is_taken_with(start + tcp::kDataOffset, 4 << 4));
   EXPECT_FALSE(is_taken_with(6, 0));  // It may be fragmented, or has an extension header.
   for (std::size_t size = 0; size < 100; ++size) EXPECT_FALSE(TcpFrame::parse(ByteView(good).first(size)));

@@ -96,7 +96,8 @@ struct Tun : testing::TestWithParam<IpFamily> {
     for (const Bytes& frame : frames) {
       checked(::write(kernel.get(), frame.data(), frame.size()), "write");
       queue->read([&](ByteView bytes) {
-        for_each_accepted(bytes, [&](ByteView packet) { packets.emplace_back(packet.begin(), packet.end()); });
+        for_each_accepted(bytes,
+                          [&](ByteView packet) { packets.emplace_back(packet.begin(), packet.end()); });
       });
     }
     return packets;

@@ -21,9 +21,10 @@ void ForwarderShell::deliver_frame(const TcpFrame& frame) {
 
 [[gnu::flatten]] void Egress::deliver_departures() {
   if (departures_.packets().empty()) return;
-  edge_.look_up_leaving(departures_.packets(), [this](std::size_t index, const CustomerEdge::Leaving& leaving) {
-    deliver(departures_.record(index), departures_.arrival(index), leaving);
-  });
+  edge_.look_up_leaving(departures_.packets(),
+                        [this](std::size_t index, const CustomerEdge::Leaving& leaving) {
+                          deliver(departures_.record(index), departures_.arrival(index), leaving);
+                        });
   departures_.clear();
 }
 

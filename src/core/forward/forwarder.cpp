@@ -195,7 +195,8 @@ class Forwarder::Engine {
     if (!frame || record.header.kind != RecordKind::kIpPacket)
       return counters_.packet_drops[PacketDrop::kMalformedRecord].add();
     if (crossing.has_signal)
-      record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing) & RecordHeader::kMetEct1;
+      record.header.flags |=
+          flags_for_signal(record.header.kind, record.payload, crossing) & RecordHeader::kMetEct1;
     accounts_.count_in(crossing.port, frame->segment_size(), frame->segments());
     note_delays(record, crossing, input_wait_);
     pass_frame(record, *frame, {crossing.port, Downgrade{record.header.mark}},
@@ -236,7 +237,8 @@ class Forwarder::Engine {
       }
     }
     stamp(record);
-    const PacketTotal total = record.header.hops == 0 ? PacketTotal::kStamped : PacketTotal::kStampedInTransit;
+    const PacketTotal total =
+        record.header.hops == 0 ? PacketTotal::kStamped : PacketTotal::kStampedInTransit;
     if (!record.path_id.empty()) counters_.packets[total].add(frame.segments());
   }
 
@@ -309,7 +311,8 @@ class Forwarder::Engine {
 
   void steer(Record& record, PacketTotal total, std::optional<Stamp>* kept = nullptr) {
     // The flows of a class are not placed by their size.
-    if (table_.flow_sampler && class_for(record) == nullptr && --packets_to_sample_ == 0) sample(record, record.payload.size());
+    if (table_.flow_sampler && class_for(record) == nullptr && --packets_to_sample_ == 0)
+      sample(record, record.payload.size());
     if (kept != nullptr && kept->has_value()) {
       set_stamp(record, **kept);
     } else {
@@ -548,8 +551,7 @@ class Forwarder::Engine {
 
   bool awaits_first_fragment(const Record& record) const {
     return may_be_fragment(record.payload) &&
-           edge_.awaits_first_fragment(record.payload,
-                                       Egress::delay_of(record.header));
+           edge_.awaits_first_fragment(record.payload, Egress::delay_of(record.header));
   }
 
   // Any worker may have read the first fragment. Nothing else lets one pass, since the packet that it seems

@@ -2,12 +2,15 @@
 
 namespace plantain {
 
-void PacketAccounts::settle_frame(const Record& record, const TcpFrame& frame, Arrival arrival, PortNumber port) {
-  if (observer_ != nullptr) frame.for_each_record(record, [&](Record& each) { observe(each, arrival, {port}); });
+void PacketAccounts::settle_frame(const Record& record, const TcpFrame& frame, Arrival arrival,
+                                  PortNumber port) {
+  if (observer_ != nullptr)
+    frame.for_each_record(record, [&](Record& each) { observe(each, arrival, {port}); });
   count_out(port, frame.segment_size(), frame.segments());
 }
 
-void PacketAccounts::count_decision_for_rest(const RecordHeader& before, const Record& record, const TcpFrame& frame) {
+void PacketAccounts::count_decision_for_rest(const RecordHeader& before, const Record& record,
+                                             const TcpFrame& frame) {
   const std::size_t rest = frame.segments() - 1;
   const unsigned new_flags = record.header.flags & ~before.flags;
   if ((new_flags & RecordHeader::kCompleted) != 0) counters_.packets[PacketTotal::kCompleted].add(rest);
@@ -16,18 +19,18 @@ void PacketAccounts::count_decision_for_rest(const RecordHeader& before, const R
 }
 
 void PacketAccounts::observe(Record record, Arrival arrival, Decision decision) {
-    PacketEvent event{record.payload, record.header.egress, arrival.port, decision.port, decision.drop};
-    event.to = {record.header.to_router, record.header.to_port};
-    if (table_.mode == Mode::kMultipath) {
-      event.path_id = record.path_id;
-      event.is_stamped_here = record.is_stamped_here();
-      event.is_completed_here = is_completed_here(record);
-    }
-    event.mark_in = arrival.mark;
-    event.mark_out = Downgrade{record.header.mark};
-    event.is_taken_back = arrival.is_taken_back;
-    event.is_rerouted = (record.header.flags & RecordHeader::kRerouted) != 0;
-    observer_->observe(event);
+  PacketEvent event{record.payload, record.header.egress, arrival.port, decision.port, decision.drop};
+  event.to = {record.header.to_router, record.header.to_port};
+  if (table_.mode == Mode::kMultipath) {
+    event.path_id = record.path_id;
+    event.is_stamped_here = record.is_stamped_here();
+    event.is_completed_here = is_completed_here(record);
   }
+  event.mark_in = arrival.mark;
+  event.mark_out = Downgrade{record.header.mark};
+  event.is_taken_back = arrival.is_taken_back;
+  event.is_rerouted = (record.header.flags & RecordHeader::kRerouted) != 0;
+  observer_->observe(event);
+}
 
 }  // namespace plantain

@@ -21,7 +21,8 @@ class PacketAccounts {
 
   // False if it is dropped.
   bool settle(const Record& record, Arrival arrival, Decision decision) {
-    if (observer_ != nullptr && record.header.kind == RecordKind::kIpPacket) observe(record, arrival, decision);
+    if (observer_ != nullptr && record.header.kind == RecordKind::kIpPacket)
+      observe(record, arrival, decision);
     if (decision.drop != PacketDrop::kNone) {
       counters_.count_drop(decision.drop, record.payload, record.header.egress, decision.port);
       return false;

@@ -253,7 +253,8 @@ bool RecentDeliveries::add(const PrintedPacket& packet, bool may_enter_here) {
   return put(*datagram, ttl) && (!tail || put(*tail, ttl));
 }
 
-std::span<const std::uint64_t> RecentDeliveries::print_all(const TcpFrame& frame, std::uint64_t* prints) const {
+std::span<const std::uint64_t> RecentDeliveries::print_all(const TcpFrame& frame,
+                                                           std::uint64_t* prints) const {
   print_segments(frame, seed_, prints);
   prefetch({prints, frame.segments()});
   return {prints, frame.segments()};
@@ -273,8 +274,8 @@ bool RecentDeliveries::is_any_handed_back(const TcpFrame& frame) const {
   const std::uint8_t ttl = frame.bytes()[ttl_offset(frame.bytes())];
   std::array<std::uint64_t, TcpFrame::kMostSegments> room;
   return may_any_enter_here() && std::ranges::any_of(print_all(frame, room.data()), [&](std::uint64_t print) {
-    return highest_ttl(print) >= ttl;
-  });
+           return highest_ttl(print) >= ttl;
+         });
 }
 
 // The TTL with which it was delivered. A host may have cut it anew, with a new identification, so a first

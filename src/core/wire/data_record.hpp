@@ -22,8 +22,8 @@ struct [[gnu::packed]] DataPrefix {
 };
 static_assert(sizeof(DataPrefix) == 14, "copied to and from the wire as it is");
 
-// A data datagram's StreamPlace, and its part of the stream. The fields are whole words, since narrow ones are
-// stored singly and loaded together, which stalls the processor.
+// A data datagram's StreamPlace, and its part of the stream. The fields are whole words, since narrow ones
+// are stored singly and loaded together, which stalls the processor.
 struct StreamPiece {
   std::size_t continued;
   std::size_t offset;

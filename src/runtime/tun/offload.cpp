@@ -27,8 +27,8 @@ std::size_t find_transport(ByteView packet, std::uint8_t protocol) {
 }
 
 // Each segment's headers overwrite the end of the one before, so no payload is copied.
-bool split(const OffloadHeader& header, MutableByteView packet, bool is_tcp,
-           const EmitPacket& emit, const EmitPacket& emit_frame) {
+bool split(const OffloadHeader& header, MutableByteView packet, bool is_tcp, const EmitPacket& emit,
+           const EmitPacket& emit_frame) {
   const std::uint8_t protocol = is_tcp ? IPPROTO_TCP : IPPROTO_UDP;
   // A packet that a network card has joined and checked comes with no sum begun.
   const bool is_sum_begun = (header.flags & OffloadHeader::kNeedsChecksum) != 0;
@@ -64,8 +64,8 @@ bool split(const OffloadHeader& header, MutableByteView packet, bool is_tcp,
 
 }  // namespace
 
-bool finish_offloads(const OffloadHeader& header, MutableByteView packet,
-                     const EmitPacket& emit, const EmitPacket& emit_frame) {
+bool finish_offloads(const OffloadHeader& header, MutableByteView packet, const EmitPacket& emit,
+                     const EmitPacket& emit_frame) {
   using enum OffloadHeader::Segmentation;
   const bool is_tcp = header.segmentation == kTcpV4 || header.segmentation == kTcpV6;
   if (is_tcp || header.segmentation == kUdp) return split(header, packet, is_tcp, emit, emit_frame);

@@ -28,9 +28,9 @@ inline constexpr std::size_t kMaxOffloadedPacket = 65'535;
 using EmitPacket = std::function<void(MutableByteView)>;
 
 // Calls emit() with each finished IP packet that `packet` stands for, which it may overwrite. False, with
-// nothing emitted, if the header does not fit the packet. With `emit_frame`, those that can be a TcpFrame go to
-// that as one.
-bool finish_offloads(const OffloadHeader& header, MutableByteView packet,
-                     const EmitPacket& emit, const EmitPacket& emit_frame = {});
+// nothing emitted, if the header does not fit the packet. With `emit_frame`, those that can be a TcpFrame go
+// to that as one.
+bool finish_offloads(const OffloadHeader& header, MutableByteView packet, const EmitPacket& emit,
+                     const EmitPacket& emit_frame = {});
 
 }  // namespace plantain

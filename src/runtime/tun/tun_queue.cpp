@@ -150,9 +150,12 @@ void TunQueue::deliver(const TcpFrame& frame) {
   store(&headers[start + tcp::kChecksum],
         fold(pseudo_header_sum(frame.bytes(), IPPROTO_TCP, frame.bytes().size() - start)));
   using enum OffloadHeader::Segmentation;
-  const OffloadHeader header{OffloadHeader::kNeedsChecksum, is_ipv4(headers) ? kTcpV4 : kTcpV6,
-                             std::uint16_t(headers.size()), std::uint16_t(frame.segment_payload()),
-                             start, tcp::kChecksum};
+  const OffloadHeader header{OffloadHeader::kNeedsChecksum,
+                             is_ipv4(headers) ? kTcpV4 : kTcpV6,
+                             std::uint16_t(headers.size()),
+                             std::uint16_t(frame.segment_payload()),
+                             start,
+                             tcp::kChecksum};
   const std::array<ByteView, 2> parts{headers, frame.bytes().subspan(headers.size())};
   if (!write(header, parts)) write_singly(header, parts);
 }

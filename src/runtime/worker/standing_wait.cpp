@@ -8,8 +8,8 @@ namespace {
 
 constexpr Duration kAllowedWait = 1ms;
 constexpr Duration kLongestBurst = 20ms;
-// Senders that have filled the queue keep it from empty for all but an instant of each round trip, however long
-// they make that. So for a while, less passes for a burst.
+// Senders that have filled the queue keep it from empty for all but an instant of each round trip, however
+// long they make that. So for a while, less passes for a burst.
 constexpr Duration kLongestBurstWhenFull = 2ms;
 constexpr Duration kFullFor = 500ms;
 constexpr Duration kShortestStall = 5ms;

@@ -31,7 +31,7 @@ struct Crossing {
   bool is_congested = false;
   bool is_ect1 = false;
   bool is_joined = false;       // From several datagrams.
-  std::uint8_t marks = 1;  // How many of them were CE, if any was.
+  std::uint8_t marks = 1;       // How many of them were CE, if any was.
   std::uint64_t begins_in = 0;  // The counter of its first.
   StreamProgress progress;
 

@@ -21,7 +21,7 @@ class Reassembler {
 
   struct Partial {
     std::uint16_t received = 0;
-    std::uint16_t size = 0;  // 0 until the header has come.
+    std::uint16_t size = 0;    // 0 until the header has come.
     std::uint16_t extent = 0;  // Of the bytes that it needs, as far as is known.
     std::uint16_t first_piece = 0;
     std::uint8_t marks = 0;  // Pieces that were CE.
@@ -29,8 +29,8 @@ class Reassembler {
   };
 
   // At most one record begins in a datagram and ends in another, so that datagram's counter, `first`, names
-  // it. The piece at offset 0 holds the whole header, and every piece ends within kMaxFrameRecordSize. Returns the
-  // record if this was its last piece; it lasts until the next call.
+  // it. The piece at offset 0 holds the whole header, and every piece ends within kMaxFrameRecordSize.
+  // Returns the record if this was its last piece; it lasts until the next call.
   const Partial* add(std::uint64_t first, std::size_t offset, ByteView piece, bool is_congested);
 
   // No datagram up to `settled` can come any more. Returns how many of the packets given up began after
