@@ -170,12 +170,15 @@ class Line(Rig):
             self.start(west, fibre_cores, self.tools / "edge-fibre", west, east, self.shape.fibre_ms,
                        "--cores", *fibre_cores)
             self.wait_for_device(1, "west")
+            for space in self.spaces[::3]:  # So that a few streams can fill it.
+                run("ip", "netns", "exec", space, "sysctl", "-w",
+                    *(f"net.ipv4.tcp_{way}mem=4096 131072 {64 << 20}" for way in "rw"))
         else:
             both = f"numtxqueues {queues} numrxqueues {queues}"
             ip(west, f"link add east address 02:00:00:00:00:02 {both} type veth "
                      f"peer west address 02:00:00:00:00:01 {both} netns {east}")
         for space, device, address in zip((west, east), ("east", "west"), addresses):
-            ip(space, f"address add {address} dev {device}", f"link set {device} mtu {mtu} up")
+            ip(space, f"address add {address} dev {device}", f"link set {device} mtu {mtu} txqueuelen 8000 up")
 
     def make_card(self, edge: int, device: str) -> None:
         """Each core gets a queue. With one for all, whichever core held it would do the others' work."""

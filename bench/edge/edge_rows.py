@@ -67,7 +67,7 @@ ROWS: dict[str, tuple[Shape, Callable[[Line, float], Figures]]] = {
     "card": (Shape(is_card=True), tcp),
     "jumbo": (Shape(mtu=9000), tcp),
     "fibre": (FIBRE, tcp),
-    "fibre1": (FIBRE, partial(tcp, streams=1)),
+    "fibre4": (FIBRE, partial(tcp, streams=4)),
     "bgp-tcp": (FULL_TABLE, tcp),
     "bgp-small": (FULL_TABLE, partial(flows, size=64)),
 }

@@ -100,7 +100,8 @@ def run_round(arguments: argparse.Namespace, samples: Samples, failures: list[st
             try:
                 for row, figures in measurement:
                     for name, value in figures.items():
-                        samples.setdefault(f"{row}/{width} {name}", {}).setdefault(contender, []).append(value)
+                        by_contender = samples.setdefault(f"{row}/{width} {name}", {})
+                        by_contender.setdefault(contender, []).append(value)
             except RuntimeError as error:
                 failures.append(f"{contender}, {width} workers: {error}")
                 print(failures[-1], file=sys.stderr)

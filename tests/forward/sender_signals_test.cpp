@@ -61,6 +61,23 @@ TEST_P(Signals, TcpIsSparedWhileAFloodKeepsTheQueueStanding) {
   EXPECT_EQ(network.deliveries.size(), kPackets);
 }
 
+TEST_P(Signals, TcpInsideATunnelLosesAFewToo) {
+  network.at(GetParam()).set_standing_wait(1s);
+  constexpr std::size_t kVxlanHeaders = 50;
+  for (const std::uint8_t protocol : {IPPROTO_TCP, IPPROTO_UDP}) {
+    Flow inner = flow_between(7, 8);
+    inner.protocol = protocol;
+    Bytes packet = ip_packet(flow_between(1, 3), kCustomerMtu);
+    std::fill(&packet[28], &packet[kVxlanHeaders], 0);
+    packet[28] = packet[kVxlanHeaders - 2] = 8;
+    std::ranges::copy(ip_packet(inner, kCustomerMtu - kVxlanHeaders), &packet[kVxlanHeaders]);
+    network.deliveries.clear();
+    for (std::size_t i = 0; i < kPackets; ++i) network.inject(1, packet);
+    network.run();
+    EXPECT_EQ(kPackets - network.deliveries.size(), protocol == IPPROTO_TCP ? kPackets / 64 : 0);
+  }
+}
+
 TEST_P(Signals, PlainUdpAndAcknowledgementsAreSpared) {
   carry(1s, IPPROTO_UDP, 0);
   EXPECT_EQ(lost + marked, 0);
