@@ -48,7 +48,9 @@ def wireguard_go(line: Line, program: Path) -> None:
         name = f"wg{os.getpid()}-{edge}"
         socket = Path(f"/var/run/wireguard/{name}.sock")
         line.stack.callback(socket.unlink, missing_ok=True)
-        line.start(space, line.edge_cores[edge], program, "--foreground", name)
+        # Tailscale's fork reads these.
+        queues = [f"{setting}={line.workers[edge]}" for setting in ("WG_TUN_QUEUES", "WG_CONN_SOCKETS")]
+        line.start(space, line.edge_cores[edge], "env", *queues, program, "--foreground", name)
         line.wait_for(str(socket), socket.exists)
         run("ip", "netns", "exec", space, "wg", "set", name, "listen-port", 51820,
             "private-key", line.write(name, keys[edge]),
