@@ -51,5 +51,18 @@ TEST(UntrustedNeighbor, CannotFillMemoryWithRecordsThatItNeverFinishes) {
   EXPECT_EQ(pieces.give_up(UINT32_MAX, 0), Reassembler::kMostPartials);
 }
 
+TEST(UntrustedNeighbor, NorWithFramesWhichCountAsTheirSegments) {
+  constexpr std::size_t kSegments = 45;
+  Bytes frame(100, 0x45);
+  frame[segment_count_offset(frame)] = kSegments;
+  Bytes start;
+  append(start, RecordHeader{.size = kMaxFrameRecordSize, .flags = RecordHeader::kFrame});
+  append_bytes(start, frame);
+  Reassembler pieces;
+  for (std::uint64_t counter = 1; counter < Reassembler::kMostPartials; ++counter)
+    pieces.add(counter, 0, start, false);
+  EXPECT_EQ(pieces.give_up(UINT32_MAX, 0), Reassembler::kMostBytes / kMaxFrameRecordSize * kSegments);
+}
+
 }  // namespace
 }  // namespace plantain

@@ -28,6 +28,10 @@ StreamPlace place_of(const KeptDatagram& datagram) {
   return {std::uint16_t(piece.continued), std::uint16_t(piece.offset), std::uint16_t(piece.back)};
 }
 
+bool continues_a_frame(const KeptDatagram& datagram) {
+  return load<DataPrefix>(datagram.bytes + kHeaderSize).place.unpacked().offset == LongPlace::kMark;
+}
+
 ByteView stream_of(const KeptDatagram& datagram) { return piece_in(body_of(datagram.view())).bytes; }
 
 // Calls visit(record) for each that lies wholly in the datagram. Returns the start of one that goes on.
@@ -77,8 +81,11 @@ class Verdicts {
 
 bool OutboundStream::has_work(bool closed_only) {
   while (!lost_.empty() && (lost_.front() <= fence_ || !is_unresolved(lost_.front()))) lost_.pop_front();
-  const bool spares_block = closed_only && bundler_.is_open();
-  return !lost_.empty() || next_queued_ < (spares_block ? buffer_.first_of_newest_block() : buffer_.end());
+  if (!lost_.empty()) return true;
+  if (!closed_only || !bundler_.is_open()) return next_queued_ < buffer_.end();
+  // A frame runs far into the next block, whose start would otherwise leave as a burst of its own.
+  const std::uint64_t open = buffer_.end() - 1;
+  return next_queued_ < (continues_a_frame(buffer_[open]) ? buffer_.first_of_newest_block() : open);
 }
 
 Instant OutboundStream::waits_since() {
