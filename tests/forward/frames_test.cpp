@@ -1,4 +1,4 @@
-// Rule P9. Two networks get the same segments, one singly and one as a frame, and nobody may see a
+// Rule P10. Two networks get the same segments, one singly and one as a frame, and nobody may see a
 // difference.
 #include <gmock/gmock.h>
 

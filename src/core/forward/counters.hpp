@@ -61,7 +61,7 @@ enum class PacketTotal : std::uint8_t {
   kCompleted,
   kFragmentsWithheld,  // Always 0. Operators' scripts may read it.
   kSignalled,          // For a queue that stood in this router (rule P7).
-  kSentInFrames,       // On links (rule P9).
+  kSentInFrames,       // On links (rule P10).
   kCount
 };
 

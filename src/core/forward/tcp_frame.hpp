@@ -1,4 +1,4 @@
-// Equal TCP segments of one flow that cross the network under one header (rule P9). It is an IP packet, but
+// Equal TCP segments of one flow that cross the network under one header (rule P10). It is an IP packet, but
 // TCP's checksum field holds the number of segments: the links' tags guard it, and who cuts it sums it.
 #pragma once
 

@@ -50,7 +50,7 @@ class DataLink {
     ClassQueue& queue = queues_.of(class_of(tos));
     return (queue.is_guarded || is_shedding()) && !may_join(queue, record, tos) ? nullptr : &queue;
   }
-  // Rule P9. The queue that would take so many packets with no thought for each, if there is one.
+  // Rule P10. The queue that would take so many packets with no thought for each, if there is one.
   ClassQueue* queue_for_frame(std::uint8_t tos) {
     ClassQueue& queue = queues_.of(class_of(tos));
     const bool is_clear = (session_->capabilities & kTakesFrames) != 0 && !is_shedding() &&

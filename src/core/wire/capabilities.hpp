@@ -11,7 +11,7 @@ inline constexpr std::uint64_t kBaseCapabilities = 0x3ff3;
 // It reads veiled items (rule S9).
 inline constexpr std::uint64_t kReadsVeiled = 1 << 20;
 
-// It takes a run of TCP segments as one record (rule P9).
+// It takes a run of TCP segments as one record (rule P10).
 inline constexpr std::uint64_t kTakesFrames = 1 << 22;
 
 // Of this release.

@@ -65,7 +65,7 @@ struct RecordHeader {
   static constexpr std::uint8_t kMetEct1 = 16;   // The egress turns ECT(0) into ECT(1).
   static constexpr std::uint8_t kDetour = 32;    // It is a report whose payload is a Detour.
   static constexpr std::uint8_t kDelayed = 64;   // It has waited somewhere on its way (rule P3).
-  static constexpr std::uint8_t kFrame = 128;    // Its payload is a TcpFrame (rule P9).
+  static constexpr std::uint8_t kFrame = 128;    // Its payload is a TcpFrame (rule P10).
   static constexpr Duration kWaitedUnit = 4ms;
   static constexpr std::uint8_t kWaitedTooLong = UINT8_MAX;
 

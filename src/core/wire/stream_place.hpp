@@ -8,7 +8,7 @@ namespace plantain {
 
 // The largest packet, with the longest path ID and trail.
 inline constexpr std::size_t kMaxRecordSize = 10'800;
-// But for a frame (rule P9).
+// But for a frame (rule P10).
 inline constexpr std::size_t kMaxFrameRecordSize = UINT16_MAX;
 // For records, in the smallest datagram.
 inline constexpr std::size_t kLeastRoom = 466;

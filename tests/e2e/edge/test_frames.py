@@ -1,4 +1,4 @@
-"""TCP's frames cross whole between real hosts, and are cut where they must be (rule P9)."""
+"""TCP's frames cross whole between real hosts, and are cut where they must be (rule P10)."""
 import sys
 
 import pytest
