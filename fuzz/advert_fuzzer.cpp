@@ -1,8 +1,10 @@
 #include <algorithm>
 
+#include "core/wire/accusations.hpp"
 #include "core/wire/aggregates.hpp"
 #include "core/wire/delay_report.hpp"
 #include "core/wire/load_report.hpp"
+#include "core/wire/member_weights.hpp"
 #include "core/wire/move_notice.hpp"
 #include "core/wire/overrun_report.hpp"
 #include "core/wire/port_descriptions.hpp"
@@ -28,12 +30,16 @@ std::vector<Bytes> seeds() {
   add_overrun_report(load, {{{PortNumber{1}, true, 1e6, 2e5, 1e5}}, {{PortNumber{3}, 1e6, 2e5}}});
   add_move_notice(load, {1, {{{RouterId{2}, PortNumber{1}}, 50}}});
   add_delay_report(load, {true, {{PortNumber{1}, 250}}});
+  add_member_weights(load, {{PortNumber{1}, 40}});
   const Advert loads({RouterId{1}, kLoadPart}, {}, load);
   all.emplace_back(loads.bytes().begin(), loads.bytes().end());
   const AdvertContent notes{
       .items = {encode_label(AdvertItem::kRiskGroup, "trench", std::array{PortNumber{1}}),
                 encode_description(PortNumber{1}, "Fibre")}};
   append_bytes(all.emplace_back(), Advert({RouterId{2}, kLinkParts}, Sequence{1}, notes).bytes());
+  AdvertContent accusing;
+  set_accusations(accusing, std::array{Accusation{RouterId{1}, Sequence{7}}});
+  append_bytes(all.emplace_back(), Advert({RouterId{2}, 0}, Sequence{1}, accusing).bytes());
   return all;
 }
 
@@ -62,6 +68,10 @@ bool decode(ByteView input) {
   for (const auto& [link, text] : descriptions)
     require(text.starts_with(to_text(encode_description(link.port, text).value)),
             "a description is only cut");
+  AdvertContent accusing;
+  set_accusations(accusing, accusations_in(*advert));
+  require(accusations_in(Advert({RouterId{1}, 0}, {}, accusing)) == accusations_in(*advert),
+          "accusations survive encoding");
   AdvertContent states;
   GroupStates::of(*advert).put_in(states);
   require(GroupStates::of(Advert({RouterId{1}, 0}, {}, states)) == GroupStates::of(*advert),
@@ -71,6 +81,7 @@ bool decode(ByteView input) {
   AdvertContent load = encode_load_report(decode_load_report(advert->content()));
   add_move_notice(load, decode_move_notice(advert->content()));
   add_delay_report(load, decode_delay_report(advert->content()));
+  add_member_weights(load, decode_member_weights(advert->content()));
   require(Advert({RouterId{1}, kLoadPart}, {}, load).bytes().size() <= kMaxAdvertSize, "loads fit a part");
   return true;
 }

@@ -58,9 +58,25 @@ The longest pause, as a table grew, was 22 ms against 5 to 10; one run of each h
 - **That a router which can be reached is ready.** One that reads its prefixes from the kernel dropped 100 released packets as not its own. They now wait until it has read them.
 - **That what has waited may go wherever a new packet would.** When an owner was given up, its held packets would have gone to a default route in one burst. They are dropped.
 
+## Two later faults
+
+- **A frozen keeper** held the device, and no next life could start. That life now kills a keeper that has not answered in a second. Linux names as a client's peer the process that last listened, which was the router, so the keeper listens again. Waking it would do for a signal, but not for a frozen cgroup.
+- **"It is malformed"** was logged at most quick restarts. The first guess was the veil on a session's first items. In fact the socket for pulses is bound before the workers', and until then gets all that neighbours still send to the last life. Such data now counts as of an earlier session.
+
 ## Left
 
 - If the keeper is killed with the router, or the last life was 0.10.0's, the old refusal applies, with its gap: a copy that enters by an owner of its source is delivered. Closing that needs [a second of total loss](bug-waits-on-the-way-back.md).
 - Each worker holds 8 MiB, which is 100 ms of 670 Mbit/s, and the device 2,000 frames, which must last for the old life's 50 ms and the start. A busier edge loses the rest, silently.
 - The access port's socket is not kept. Routers of 0.10.0 hold nothing, and still answer "unreachable".
 - A router that has stopped for good is never called unreachable, since nobody can tell it from a slow restart.
+
+## Under the packaged unit
+
+`tests/system/service` now restarts the booted service amid 800 pings from its own host. All were answered, and the device kept its index, both at `systemctl restart` and at a kill of the router alone (one run each).
+Its check that a killed service's routes are flushed was stale, since routes now outlast a crash on purpose, and is gone.
+With `KillMode=control-group` the new check fails.
+
+## A queue that was dropped as `no_prefix`
+
+On a busy host, the test of a planned restart lost the whole queue of the device, 131 packets. The new life's wait ends once it reaches its neighbours, and their prefixes enter its table a slice later.
+A worker that read the queue between the two found no owner, and so neither held the packets nor spared their senders an ICMP error. An address that a newcomer may own now counts as `restarting`, and waits.

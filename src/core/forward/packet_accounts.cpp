@@ -15,6 +15,8 @@ void PacketAccounts::count_decision_for_rest(const RecordHeader& before, const R
   const unsigned new_flags = record.header.flags & ~before.flags;
   if ((new_flags & RecordHeader::kCompleted) != 0) counters_.packets[PacketTotal::kCompleted].add(rest);
   if ((new_flags & RecordHeader::kRerouted) != 0) counters_.packets[PacketTotal::kRerouted].add(rest);
+  if (record.path_id.size() != before.stamp.id_size)
+    counters_.packets[PacketTotal::kStampedInTransit].add(rest);
   if (record.header.mark != before.mark) counters_.downgrades[Downgrade{record.header.mark}].add(rest);
 }
 

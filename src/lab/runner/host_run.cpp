@@ -9,7 +9,9 @@
 #include "lab/runner/bundles.hpp"
 #include "lab/runner/cold_start.hpp"
 #include "lab/runner/cost_survey.hpp"
+#include "lab/runner/host_group.hpp"
 #include "lab/runner/host_load.hpp"
+#include "lab/runner/lab_pulses.hpp"
 #include "lab/runner/router_folder.hpp"
 #include "lab/runner/traffic_crew.hpp"
 #include "lab/trace/router_trace.hpp"
@@ -76,7 +78,14 @@ class HostSession {
 
   HostFigures run() {
     record_.zero = kNever;
-    if (options_.shared) record_.zero = now() + (options_.shared->start - std::chrono::system_clock::now());
+    if (group_ != nullptr) {
+      record_.zero = group_->assemble(interruption_);
+      // The others will not wait for a lab that comes back just before time 0.
+      if (record_.zero != kNever) interruption_.sleep_until(record_.zero + 1ms);
+      if (record_.zero != kNever && elapsed() + kNotice >= scenario_.duration) return {};
+    } else if (options_.shared) {
+      record_.zero = now() + (options_.shared->start - std::chrono::system_clock::now());
+    }
     record_.zero < now() ? rejoin() : start_cold();
     traffic_.set_zero(record_.zero);
     save_host_run(options_.run_folder, record_);
@@ -106,9 +115,11 @@ class HostSession {
     fleet_.start(Fleet::Start::kFirst, interruption_);
     const ColdStart start =
         await_convergence(fleet_, scenario_.topology, interruption_,
-                          options_.shared ? record_.zero - kNotice : began + kLongestColdStart);
+                          record_.zero != kNever ? record_.zero - kNotice : began + kLongestColdStart);
     if (!options_.shared) start.require();
     fleet_.remember_disks();
+    if (group_ != nullptr) record_.zero = group_->agree_on_zero(interruption_);
+    start_pulses(0s);
     if (start.routed && start.converged) {
       fmt::print(stderr, "All routes after {:.2f} s, all paths after {:.2f} s\n",
                  to_seconds(*start.routed - began), to_seconds(*start.converged - began));
@@ -136,17 +147,26 @@ class HostSession {
   }
 
   void rejoin() {
-    record_.joined = elapsed() + kNotice;
-    if (record_.joined >= scenario_.duration)
+    const Duration life = elapsed();
+    if (group_ == nullptr && life + kNotice >= scenario_.duration)
       throw std::runtime_error("the run that began at the start time is over");
     fmt::print(stderr, "Joining the run at {:.1f} s with {} routers\n", to_seconds(elapsed()),
                record_.routers.size());
-    for (; next_event_ < scenario_.events.size() && scenario_.events[next_event_].at < elapsed();
-         ++next_event_) {
+    for (; next_event_ < scenario_.events.size() && scenario_.events[next_event_].at < life; ++next_event_) {
       fleet_.skip(scenario_.events[next_event_]);
     }
     fleet_.start(Fleet::Start::kAgain, interruption_);
+    start_pulses(life);
     record_.joined = elapsed() + kNotice;
+  }
+
+  void start_pulses(Duration life) {
+    if (group_ == nullptr) return;
+    pulses_.emplace(scenario_.topology, placement_, group_->seal(), LabPulse{record_.host, life},
+                    record_.zero);
+    if (life == 0s)
+      fmt::print(stderr, "Time 0 is at {:.3f} by this host's clock\n",
+                 to_seconds(std::chrono::system_clock::now().time_since_epoch() - elapsed()));
   }
 
   void play_events() {
@@ -180,6 +200,7 @@ class HostSession {
       next_tick_ = elapsed() + kTick;
       collect_failures();
       host_load_.note(read_cpu_times(), now());
+      traffic_.set_host_full(host_load_.is_full());
       show_progress();
     }
   }
@@ -199,16 +220,31 @@ class HostSession {
                traffic_.tally().sent.load(), traffic_.tally().arrived.load());
   }
 
+  void note_starvation() {
+    const TrafficTally& tally = traffic_.tally();
+    figures_.starved = host_load_.starved(record_.zero);
+    const auto add = [&](const std::vector<Spell>& spells, const std::string& shortfall) {
+      figures_.starved.insert(figures_.starved.end(), spells.begin(), spells.end());
+      if (!spells.empty()) figures_.shortfalls.push_back(shortfall);
+    };
+    const Spell whole_run{0s, scenario_.duration};
+    std::vector<Spell> skips = tally.skips.all(whole_run);
+    // A host that is frozen from outside freezes its customers too. That is a fault to judge, not the lab's.
+    std::erase_if(skips, [&](const Spell& skip) {
+      return stalls_explain(skip, stalls_, options_.fitting.longest_lag);
+    });
+    add(skips, fmt::format("the generators fell {} ms behind and skipped {} packets; lower the load",
+                           tally.longest_lag.load() / 1ms, tally.skipped.load()));
+    add(tally.overflows.all(whole_run),
+        fmt::format("the sinks fell behind and dropped {} datagrams", tally.sink_overflows.load()));
+  }
+
   void finish() {
     collect_failures();
     for (std::string& problem : traffic_.finish()) figures_.problems.push_back(std::move(problem));
     const TrafficTally& tally = traffic_.tally();
-    // A host that is frozen from outside freezes its customers too. That is a fault to judge, not the lab's.
-    if (tally.skipped > 0 && !stalls_explain(tally, stalls_, options_.fitting.longest_lag)) {
-      figures_.problems.push_back(
-          fmt::format("the generators fell {} ms behind and skipped {} packets; lower the load",
-                      tally.longest_lag.load() / 1ms, tally.skipped.load()));
-    }
+    note_starvation();
+    if (pulses_) figures_.contacts = pulses_->finish();
     figures_.damaged_packets = tally.damaged;
     figures_.more.insert(figures_.more.end(), {{"generator_lag_ms_max", to_seconds(tally.longest_lag) * 1e3},
                                                {"packets_skipped", static_cast<double>(tally.skipped)},
@@ -222,6 +258,7 @@ class HostSession {
 
   const Scenario& scenario_;
   const HostOptions& options_;
+  HostGroup* group_ = options_.shared ? options_.shared->group : nullptr;
   Interruption interruption_;
   HostRun record_;
   Placement placement_;
@@ -230,6 +267,7 @@ class HostSession {
   Fleet fleet_;
   TraceLog played_;
   LinkMeter link_meter_;
+  std::optional<LabPulses> pulses_;
 
   HostFigures figures_;
   Usage idle_;
@@ -239,7 +277,7 @@ class HostSession {
   Duration next_progress_ = kProgressInterval;
   Duration latest_event_{};
   Duration longest_stall_{};
-  std::vector<Standstill> stalls_;
+  std::vector<Spell> stalls_;
 };
 
 }  // namespace

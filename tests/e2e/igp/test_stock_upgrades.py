@@ -20,11 +20,12 @@ pytestmark = pytest.mark.root
 
 @pytest.fixture
 def make_network(tmp_path, bin_dir):
-    def make(links):
+    def make(links, protocol="ospf", *options):
         (tmp_path / "map.json").write_text(json.dumps({
             "routers": [{"name": f"r{n}"} for n in sorted({end for link in links for end in link[:2]})],
             "links": [{"a": f"r{a}", "b": f"r{b}", "cost": cost} for a, b, cost in links]}))
-        network = stock.StockNetwork(model.Topology(tmp_path / "map.json"), "ospf", bin_dir, tmp_path, True)
+        network = stock.StockNetwork(model.Topology(tmp_path / "map.json"), protocol, bin_dir, tmp_path, True,
+                                     *options)
         stack.enter_context(network.running())
         return network
     with contextlib.ExitStack() as stack:
@@ -34,7 +35,7 @@ def make_network(tmp_path, bin_dir):
 def upgrade(network, router, edit=lambda text: text):
     folder = network.frrs[router].folder
     (folder / "network.keys").write_text(f"[[key]]\nid = 1\nsecret = '{stock.SECRET}'")
-    run_from_page(network, router, "The box", id=router + 1, protocol="ospf",
+    run_from_page(network, router, "The box", id=router + 1, protocol=network.protocol,
                   prefix=f"{stock.customer_address(stock.CARRIED, router, 0)}/28")
     (folder / "router.toml").write_text(edit((folder / "router.toml").read_text()))
     network.start_plantaind(router)
@@ -133,6 +134,17 @@ def test_a_large_flow_that_fills_one_equal_link_costs_other_flows_less_than_with
     small, large = (traffic.Stream(network, stock.CARRIED, FIRST, SECOND, 1000, flows) for flows in (64, 1))
     traffic.play([small, large, large], 500, 5)
     assert sum(number not in small.delays for number in range(1000, 2500)) < 0.08 * 1500
+
+
+def test_a_large_flow_that_fills_one_of_four_equal_links_spares_most_other_flows(start):
+    """The large one has 8 Mbit/s, and the 64 others 4 in all. The IGP alone would hurt a quarter of those."""
+    network = start([(3, 4, 10)] * 4 + [(1, 3, 10), (4, 2, 10)])
+    for link in range(4):
+        network.run_in(2, f"tc qdisc add dev e{link} root tbf rate 2500kbit burst 10k latency 30ms")
+    small, large = (traffic.Stream(network, stock.CARRIED, FIRST, SECOND, 1000, flows) for flows in (64, 1))
+    traffic.play([small, large, large], 500, 5)
+    hurt = {number % 64 for number in range(1000, 2500) if number not in small.delays}
+    assert len(hurt) <= 0.6 * 64
 
 
 def test_a_covering_prefix_takes_nothing_that_the_host_has_a_longer_route_for(make_network):
