@@ -68,8 +68,9 @@ bool LinkQueues::takes_frames(ClassQueue& queue, double loss) const {
   constexpr double kMostLoss = 0.001;
   constexpr std::size_t kLeastRoomForFrames = 1024;
   const std::size_t room = queue.stream.bundler().room_in_a_datagram();
-  return !queue.is_guarded && std::min({known_rate_, capacity_, queue.own_pace}) >= kLeastRate &&
-         loss <= kMostLoss && room >= kLeastRoomForFrames &&
+  return !queue.is_guarded && !queue.spares_small_flows &&
+         std::min({known_rate_, capacity_, queue.own_pace}) >= kLeastRate && loss <= kMostLoss &&
+         room >= kLeastRoomForFrames &&
          queue.stream.datagrams_kept() * room < Reassembler::kMostBytesOfFrames;
 }
 
