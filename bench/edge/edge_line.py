@@ -178,7 +178,8 @@ class Line(Rig):
             ip(west, f"link add east address 02:00:00:00:00:02 {both} type veth "
                      f"peer west address 02:00:00:00:00:01 {both} netns {east}")
         for space, device, address in zip((west, east), ("east", "west"), addresses):
-            ip(space, f"address add {address} dev {device}", f"link set {device} mtu {mtu} txqueuelen 8000 up")
+            ip(space, f"address add {address} dev {device}",
+               f"link set {device} mtu {mtu} txqueuelen 8000 up")
 
     def make_card(self, edge: int, device: str) -> None:
         """Each core gets a queue. With one for all, whichever core held it would do the others' work."""

@@ -204,8 +204,8 @@ class Forwarder::Engine {
                crossing.is_congested ? crossing.marks : 0);
   }
 
-  // Rule P10. It is cut at the first step that would not treat all its segments alike and at once. Until it is
-  // sent, its header has the size of a segment's. So many of them as `marks` have met congestion.
+  // Rule P10. It is cut at the first step that would not treat all its segments alike and at once. Until it
+  // is sent, its header has the size of a segment's. So many of them as `marks` have met congestion.
   void pass_frame(Record& record, const TcpFrame& frame, Arrival arrival, std::size_t marks) {
     record.header.size -= frame.bytes().size() - frame.segment_size();
     if (signals_.picks(frame)) {

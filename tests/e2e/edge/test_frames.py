@@ -47,8 +47,8 @@ def transfer_both_ways(network, hosts, routers, address="10.3.0.1"):
     hosts[2].serve(sys.executable, "-c", MIRROR)
     hosts[0].run(sys.executable, "-c", TRANSFER, address)
     for edge in routers[::2]:
-        wait_for(lambda: min(edge.counter("data", name) for name in ("admitted", "delivered")) > LEAST_PACKETS,
-                 "each segment to be counted")
+        for name in ("admitted", "delivered"):
+            wait_for(lambda: edge.counter("data", name) > LEAST_PACKETS, f"each segment to be {name}")
     for host in hosts[::2]:
         assert "InCsumErrors" not in host.sh("nstat -as TcpInCsumErrors")
 
