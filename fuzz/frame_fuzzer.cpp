@@ -1,5 +1,7 @@
 // A customer's long TCP packet is made a frame and cut, and a neighbour sends the same bytes as a frame's
 // record. The input is the size of a segment's payload, how many bytes are to follow, and the packet's start.
+#include <netinet/in.h>
+
 #include "core/forward/tcp_frame.hpp"
 #include "forwarder_rig.hpp"
 
