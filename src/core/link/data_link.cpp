@@ -25,11 +25,11 @@ constexpr int kSignsOfLife = 2;
 
 bool has_sound_place(ByteView body, std::uint64_t counter) {
   if (body.size() < sizeof(DataPrefix)) return false;
-  const StreamPlace place = place_in(body);
-  return place.continued == 0 ||
-         (place.continued <= body.size() - sizeof(DataPrefix) && place.offset >= sizeof(RecordHeader) &&
-          std::size_t{place.offset} + place.continued <= kMaxRecordSize && place.back != 0 &&
-          place.back < counter);
+  const auto [continued, offset, back, bytes] = piece_in(body);
+  const bool is_long = bytes.size() + sizeof(DataPrefix) < body.size();
+  return continued == 0 || (continued <= bytes.size() && offset >= sizeof(RecordHeader) &&
+                            offset + continued <= (is_long ? kMaxFrameRecordSize : kMaxRecordSize) &&
+                            back != 0 && back < counter);
 }
 
 // TCP slows down for a loss of under a tenth.

@@ -6,7 +6,7 @@
 namespace plantain {
 namespace {
 
-constexpr Duration kAllowedWait = 3ms;
+constexpr Duration kAllowedWait = 1ms;
 constexpr Duration kLongestBurst = 20ms;
 constexpr Duration kShortestStall = 5ms;
 constexpr Duration kLongestStall = 1s;

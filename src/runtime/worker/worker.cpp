@@ -130,7 +130,8 @@ void Worker::read_access(Input input, Scheduler& scheduler, Instant now) {
     bytes += packets.size();
     // The device's figure is only a bound, which includes this worker's sleep.
     const bool may_be_fresh = way == Access::Way::kTun && access_.waited() <= kLongestSleep;
-    forwarder_.inject(packets, may_be_fresh ? 0ns : access_.waited(), access_.named());
+    const auto inject = access_.offers_frame() ? &Forwarder::inject_frame : &Forwarder::inject;
+    (forwarder_.*inject)(packets, may_be_fresh ? 0ns : access_.waited(), access_.named());
   });
   scheduler.note_message(bytes + read.messages * kMessageOverhead, read.messages > 0);
   scheduler.note_read(read.waited, read.has_more, now, forwarder_.packets_shed() - shed);

@@ -23,12 +23,16 @@ Duration scatter_of(std::uint64_t counter, const KeptDatagram& datagram, Duratio
 }
 
 StreamPlace place_of(const KeptDatagram& datagram) {
-  return load<PackedPlace>(datagram.bytes + kHeaderSize + offsetof(DataPrefix, place)).unpacked();
+  // The size of one that is still open is not yet set.
+  const StreamPiece piece = piece_in({datagram.bytes + kHeaderSize, sizeof(DataPrefix) + sizeof(LongPlace)});
+  return {std::uint16_t(piece.continued), std::uint16_t(piece.offset), std::uint16_t(piece.back)};
 }
 
-ByteView stream_of(const KeptDatagram& datagram) {
-  return body_of(datagram.view()).subspan(sizeof(DataPrefix));
+bool continues_a_frame(const KeptDatagram& datagram) {
+  return load<DataPrefix>(datagram.bytes + kHeaderSize).place.unpacked().offset == LongPlace::kMark;
 }
+
+ByteView stream_of(const KeptDatagram& datagram) { return piece_in(body_of(datagram.view())).bytes; }
 
 // Calls visit(record) for each that lies wholly in the datagram. Returns the start of one that goes on.
 template <typename Visit>
@@ -77,7 +81,11 @@ class Verdicts {
 
 bool OutboundStream::has_work(bool closed_only) {
   while (!lost_.empty() && (lost_.front() <= fence_ || !is_unresolved(lost_.front()))) lost_.pop_front();
-  return !lost_.empty() || next_queued_ + (closed_only && bundler_.is_open()) < buffer_.end();
+  if (!lost_.empty()) return true;
+  if (!closed_only || !bundler_.is_open()) return next_queued_ < buffer_.end();
+  // A frame runs far into the next block, whose start would otherwise leave as a burst of its own.
+  const std::uint64_t open = buffer_.end() - 1;
+  return next_queued_ < (continues_a_frame(buffer_[open]) ? buffer_.first_of_newest_block() : open);
 }
 
 Instant OutboundStream::waits_since() {
@@ -458,8 +466,9 @@ void OutboundStream::return_spanning(std::uint64_t first, bool is_undelivered, I
 }
 
 void OutboundStream::hand_back(ByteView record, Duration kept, bool is_undelivered) {
+  const auto packets = static_cast<std::uint8_t>(packets_in_record(record));
   if (!is_undelivered) record = record.first(std::min(record.size(), ReturnedRecord::kStartBytes));
-  returned_.push_back({{record.begin(), record.end()}, kept, is_undelivered, port_});
+  returned_.push_back({{record.begin(), record.end()}, kept, is_undelivered, port_, packets});
 }
 
 // The earlier pieces of a record stay for as long as a later one may be withdrawn.
