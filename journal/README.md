@@ -223,13 +223,13 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [BGP's routes did not return after the device bounced](bug-bgp-routes-lost-with-the-device.md)
 - [A border swallowed its host's ICMP errors](bug-border-swallows-its-icmp.md)
 - [A circuit stayed uncaptured](bug-capture-stays-off.md)
+- [A child process reordered the workers' sockets](bug-child-reorders-sockets.md)
 - [BGP kept a dead border's routes](bug-dead-border-still-resolves.md)
 - [Taking the TUN device down froze the control thread](bug-device-down-freezes-control.md)
 - [A router whose device had no IPv6 still drew IPv6 traffic](bug-device-without-ipv6-draws-it.md)
 - [The advertised prefixes disagreed with Linux, and watching cost a core](bug-edge-disagrees-with-linux.md)
 - [An encrypted link carried on through other routers' devices](bug-encrypted-link-runs-through-the-network.md)
 - [A link in an encrypting tunnel ran through the network](bug-encrypting-tunnel-enters-the-device.md)
-- [A child process reordered the workers' sockets](bug-child-reorders-sockets.md)
 - [A router with a default route admits forged sources](bug-forged-sources-at-a-default-route.md)
 - [A border whose two processes stopped together kept drawing traffic](bug-frozen-service-draws-traffic.md)
 - [FRR kept a border that died within 5 s of FRR's start](bug-frr-keeps-a-border-that-dies-early.md)
@@ -376,6 +376,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [Packets per core](forwarding-speed.md)
 - [A worker that is short of CPU grants a rate](grants.md)
 - [What beats cost](idle-beats.md)
+- [Lanes agreed in the hello](lanes.md)
 - [What acknowledged links cost in packets per core](link-cost.md)
 - [One scheduler for a worker](one-scheduler.md)
 - [Overload levels off](overload-levels-off.md)
@@ -388,6 +389,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [The queue of a router that TCP keeps busy](standing-queue.md)
 - [A cold start that fed on itself](starved-cold-start.md)
 - [Staying awake by default](staying-awake.md)
+- [Sharing a tunnel among the workers](steering-tunnels.md)
 - [A neighbour that ran in turns was taken for a full link](bug-busy-neighbor-taken-for-full-link.md)
 - [Cuts were eight times as slow on a busy host](bug-cuts-slow-on-a-busy-host.md)
 - [Routers short of CPU collapsed](bug-overload-collapse.md)
@@ -402,15 +404,18 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [The baseline: `first-working`](first-working.md)
 - [What many machines showed](many-machines.md)
 - [A router works only beside 0.10.0 and later](oldest-release.md)
+- [One command on each host](one-command-a-host.md)
 - [Past runs](past-runs.md)
 - [Being fair to FRR and BIRD](peers.md)
 - [Runs of 0.9.0 on many machines](runs-at-scale.md)
+- [Judging a run in which hosts starve](starved-hosts.md)
 - [What a change costs among 10,000 routers](ten-thousand-routers.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Work that was left out of 0.8.0](work-left-out.md)
 
 ## Plans, maps, the lab and the simulator
 
+- [Generators that keep up on a full machine](cheap-generators.md)
 - [Explaining a loss from one router](history-from-advertisements.md)
 - [Queues and stalls in the lab](lab-capacities.md)
 - [A daemon for the lab](lab-daemon.md)
