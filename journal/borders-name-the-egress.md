@@ -47,6 +47,7 @@ The 1.5 s first counted from when the owner was given up. An independent trial t
 Other routers so sit out a stall of 1.8 s, and the stalled one 2.3 s. A longer stall cannot be told from a crash.
 
 A stop that was no restart lost 1.5 to 1.7 s in that trial, against at most 0.15 on 0.10.0. systemd can send the two different signals, so `SIGINT` now means a stop. The border withdraws its single addresses as it drains, which needs nothing new on the wire, and fences the others' at once. Three stops of the edge then lost 5 to 15 ms beside BIRD, and 65 to 70 beside FRR.
+An edge whose links lost their carriers four times, for 1.2 s each, cost its dual-homed customer 3.1 to 4.9 s. A stall shows as silence first, and a restart is announced, so an owner that is cut off with neither now loses its route after 0.3 s. The same flaps then cost 1.1 to 1.8 s, where 0.10.0 lost under 0.1.
 
 ## What the copy had also done
 

@@ -129,6 +129,8 @@ TEST_F(SteadyHostRoutes, AnOwnersRestartChangesNothing) {
 TEST_F(SteadyHostRoutes, AChangeIsWrittenOnlyOnceItHasLasted) {
   EXPECT_EQ(metric_after(0s), 10);
   for (int flap = 0; flap < 3; ++flap) {
+    reach(2, 10 + kSuspectPenalty);
+    EXPECT_EQ(metric_after(0s), 10);
     routes[2] = {};
     EXPECT_EQ(metric_after(1400ms), 10);
     reach(2, 20);
@@ -172,6 +174,20 @@ TEST_F(SteadyHostRoutes, AnAddressGoesAtOnceOnlyIfItsOwnerWithdrawsItWhileDraine
     EXPECT_EQ(metric_after(1s), groups.last_resort && !groups.starting ? 0 : 10);
     set_standing({});
     prefixes = prefixes.changed(claim, {});
+    EXPECT_EQ(metric_after(0s), 10);
+  }
+}
+
+TEST_F(SteadyHostRoutes, AnOwnerThatIsCutOffWithNoSilenceGoesSoonUnlessARestartExplainsIt) {
+  EXPECT_EQ(metric_after(0s), 10);
+  for (const bool is_restarting : {true, false}) {
+    routes[2] = {};
+    EXPECT_EQ(metric_after(200ms), 10);
+    set_standing({.is_expected = is_restarting});
+    EXPECT_EQ(metric_after(100ms), is_restarting ? 10 : 0);
+    set_standing({});
+    EXPECT_EQ(metric_after(1s), is_restarting ? 10 : 0);
+    reach(2, 10);
     EXPECT_EQ(metric_after(0s), 10);
   }
 }

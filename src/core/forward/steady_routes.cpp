@@ -9,7 +9,7 @@ bool is_single_address(const IpPrefix& prefix) { return prefix.length == prefix.
 
 void SteadyRoutes::adopt(const IpPrefix& prefix, const Route& route, Instant now) {
   routes_[prefix] = route;
-  has_lasted(prefix, std::nullopt, now);
+  has_lasted(prefix, std::nullopt, kRemovalDelay, now);
 }
 
 const SteadyRoutes::Route* SteadyRoutes::find(const IpPrefix& prefix) const {
@@ -43,26 +43,32 @@ void SteadyRoutes::review(const IpPrefix& prefix, Instant now) {
     // is leaving.
     const bool is_meant = wanted_.has_started() && wanted_.can_reach(route.owner) &&
                           (!is_single_address(prefix) || wanted_.is_drained(route.owner));
-    if (!is_meant && !has_lasted(prefix, std::nullopt, now)) return;
+    const Duration delay = wanted_.can_reach(route.owner) ? kRemovalDelay : kCutOffDelay;
+    if (!is_meant && !has_lasted(prefix, std::nullopt, delay, now)) return;
     routes_.erase(present);
   } else if (wanted->owner != RouterId::kNone && wanted->owner != route.owner) {
     route = *wanted;
   } else if (wanted->is_passing) {
     // The time for which an owner is awaited or suspect counts towards its removal.
     if (wanted->owner == RouterId::kNone || wanted_.is_suspect(wanted->owner))
-      return void(has_lasted(prefix, std::nullopt, now));
+      return void(has_lasted(prefix, std::nullopt, kRemovalDelay, now));
   } else if (wanted->metric != route.metric) {
-    if (!has_lasted(prefix, wanted->metric, now)) return;
+    if (!has_lasted(prefix, wanted->metric, kMetricDelay, now)) return;
     route = *wanted;
   }
   forget_change(prefix);
 }
 
-bool SteadyRoutes::has_lasted(const IpPrefix& prefix, std::optional<std::uint32_t> metric, Instant now) {
-  if (const auto known = changes_.find(prefix); known != changes_.end() && known->second.metric == metric)
-    return now >= known->second.due() && wanted_.has_started();
+// The longest delay that a change has been given holds.
+bool SteadyRoutes::has_lasted(const IpPrefix& prefix, std::optional<std::uint32_t> metric, Duration delay,
+                              Instant now) {
+  Instant since = now;
+  if (const auto known = changes_.find(prefix); known != changes_.end() && known->second.metric == metric) {
+    if (delay <= known->second.delay) return now >= known->second.due() && wanted_.has_started();
+    since = known->second.since;
+  }
   forget_change(prefix);
-  due_.emplace((changes_[prefix] = {metric, now}).due(), prefix);
+  due_.emplace((changes_[prefix] = {metric, since, delay}).due(), prefix);
   return false;
 }
 

@@ -15,6 +15,9 @@ class SteadyRoutes {
 
   // Longer than a service manager takes to restart a router, and short enough for BGP to fail over in 2 s.
   static constexpr Duration kRemovalDelay = 1500ms;
+  // For an owner that is cut off with no silence or restart before, as by lost carriers. News of a restart
+  // may come this much later.
+  static constexpr Duration kCutOffDelay = 300ms;
   // Longer than a stop and a start together keep a router drained.
   static constexpr Duration kMetricDelay = 2500ms;
 
@@ -30,12 +33,13 @@ class SteadyRoutes {
   struct Change {
     std::optional<std::uint32_t> metric;  // None for a removal.
     Instant since;
+    Duration delay;
 
-    Instant due() const { return since + (metric ? kMetricDelay : kRemovalDelay); }
+    Instant due() const { return since + delay; }
   };
 
   void review(const IpPrefix& prefix, Instant now);
-  bool has_lasted(const IpPrefix& prefix, std::optional<std::uint32_t> metric, Instant now);
+  bool has_lasted(const IpPrefix& prefix, std::optional<std::uint32_t> metric, Duration delay, Instant now);
   void forget_change(const IpPrefix& prefix);
 
   PrefixRoutes wanted_;
