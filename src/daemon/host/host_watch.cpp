@@ -138,8 +138,12 @@ void HostWatch::check_device() {
   if (state_ == TunDevice::State::kUp) icmp_source_.run(*device_, firewall_);
   std::set<PortNumber> found = tunnelled_through(*device_, links_);
   // With [capture], no route of the main table's need lead into the device.
-  if (capture_ && !capture_->is_on() && icmp_source_.policy)
-    found.merge(probes_.run(links_, icmp_source_.policy->sizes()));
+  if (capture_ && !capture_->is_on() && icmp_source_.policy) {
+    // The device is no tunnel of a link's, and refuses a link's own datagrams by itself.
+    std::map<PortNumber, Destination> links = links_;
+    std::erase_if(links, [&](const auto& link) { return kernel_way_to(link.second) == device_->index(); });
+    found.merge(probes_.run(links, icmp_source_.policy->sizes()));
+  }
   const std::set<PortNumber> before = std::exchange(tunnelled_, std::move(found));
   check_at_ =
       now + std::clamp(kCheckRestFactor * (cpu_spent() - spent), kCheckInterval, kLongestCheckInterval);
