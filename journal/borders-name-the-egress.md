@@ -42,6 +42,7 @@ One delay for all was chosen over a longer one for exits, which would have kept 
 An iBGP hold time of 3 s was meant to replace the watcher. It withdrew a crashed border after 2.6 to 3.4 s, where a test asks for 3, and it cannot outlast 2.5 s of loss, as another asks. So the watcher stays, and waits 1.5 s for a successor.
 A hold time of 6 s then replaced the nftables backstop, which doubled the time for which a frozen or killed service drew traffic. (With 4 s, one stall of 2 s in two made BIRD drop a peer's routes.) So the backstop is back, with the usual hold time.
 Its 1.8 s would end the sessions in a stall of 2 s. By TCP's retry times, a timeout long enough for that would miss 3 s one time in ten. So the watcher holds the backstop off while it lives.
+The test of 3 s then failed once in 18 runs. `ss` showed TCP doubling its waits: Linux keeps them linear only after the first slow start, which BBR, the test kernel's default, does not leave on an idle session. A backstop of 1.3 s would cover that, but would end the sessions in shorter pauses of the host, so it was not taken.
 
 The 1.5 s first counted from when the owner was given up. An independent trial then lost 2.3 to 2.5 s when a dual-homed customer's edge crashed, which is past the promise. They now count from when its links are suspect beyond doubt, and the same trial lost 1.85 to 1.97 s.
 Other routers so sit out a stall of 1.8 s, and the stalled one 2.3 s. A longer stall cannot be told from a crash.

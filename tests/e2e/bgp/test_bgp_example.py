@@ -209,8 +209,15 @@ def test_a_frozen_service_keeps_its_ibgp_sessions_for_its_return(borders):
             os.kill(process, signal.SIGCONT)
 
 
-def test_a_border_whose_processes_are_both_killed_draws_no_traffic(borders):
-    wait_until_all_is_well(borders)
+@pytest.mark.parametrize("kind", [BIRD, FRR], ids=["bird", "frr"])
+def test_a_border_whose_processes_are_both_killed_draws_no_traffic(network, kind):
+    """TCP's timeouts are linear only with few packets in flight, and not with BBR. Reno stands for Debian's
+    CUBIC, which a namespace may not be allowed."""
+    borders = Borders(network)
+    borders.hosts["north"].sh("sysctl -qw net.ipv4.tcp_congestion_control=reno")
+    wait_until_all_is_well(with_bgp(borders, kind))
+    changes = borders.watch_routes("north")
+    wait_for(lambda: time.sleep(2) or not changes(), "BGP to settle")
     signal_service(borders.routers["north"], signal.SIGKILL)
     borders.routers["north"].kill()
     wait_until_north_draws_no_traffic(borders, timeout=3)
