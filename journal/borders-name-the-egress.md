@@ -42,11 +42,13 @@ One delay for all was chosen over a longer one for exits, which would have kept 
 An iBGP hold time of 3 s was meant to replace the watcher. It withdrew a crashed border after 2.6 to 3.4 s, where a test asks for 3, and it cannot outlast 2.5 s of loss, as another asks. So the watcher stays, and waits 1.5 s for a successor.
 A hold time of 6 s then replaced the nftables backstop, which doubled the time for which a frozen or killed service drew traffic. (With 4 s, one stall of 2 s in two made BIRD drop a peer's routes.) So the backstop is back, with the usual hold time.
 Its 1.8 s would end the sessions in a stall of 2 s. By TCP's retry times, a timeout long enough for that would miss 3 s one time in ten. So the watcher holds the backstop off while it lives.
+The test of 3 s then failed once in 18 runs. `ss` showed TCP doubling its waits: Linux keeps them linear only after the first slow start, which BBR, the test kernel's default, does not leave on an idle session. A backstop of 1.3 s would cover that, but would end the sessions in shorter pauses of the host, so it was not taken.
 
 The 1.5 s first counted from when the owner was given up. An independent trial then lost 2.3 to 2.5 s when a dual-homed customer's edge crashed, which is past the promise. They now count from when its links are suspect beyond doubt, and the same trial lost 1.85 to 1.97 s.
 Other routers so sit out a stall of 1.8 s, and the stalled one 2.3 s. A longer stall cannot be told from a crash.
 
 A stop that was no restart lost 1.5 to 1.7 s in that trial, against at most 0.15 on 0.10.0. systemd can send the two different signals, so `SIGINT` now means a stop. The border withdraws its single addresses as it drains, which needs nothing new on the wire, and fences the others' at once. Three stops of the edge then lost 5 to 15 ms beside BIRD, and 65 to 70 beside FRR.
+An edge whose links lost their carriers four times, for 1.2 s each, cost its dual-homed customer 3.1 to 4.9 s. A stall shows as silence first, and a restart is announced, so an owner that is cut off with neither now loses its route after 0.3 s. The same flaps then cost 1.1 to 1.8 s, where 0.10.0 lost under 0.1.
 
 ## What the copy had also done
 
