@@ -16,6 +16,9 @@ Each router salts the hash that deals flows. Otherwise all that reached one of t
 **A wrong turn.** Each lane first left from its own port, to keep Linux from joining two lanes' datagrams. A firewall that admits only the usual port would then have taken down a link that 0.10.0 carried.
 Lanes now differ in their hop limits instead, as a roaming end's do. A card's receive queues still get a port for each sending worker, and [strands](one-port-over-a-lag.md) when one of them lags.
 
+A filter that admits only the host's usual hop limit shuts them out in turn, and that is still open.
+An independent model-run test also found that eight lanes cost TCP up to a third of a link of 20 Mbit/s. A link that states under 1,000 now agrees on none.
+
 ## Figures
 
 32 virtual EPYC threads, with 0.10.0 and this in turn, three runs of a second each: median (range). The hypervisor took a tenth or more in the third pair. These were taken with a port for each lane.
@@ -36,6 +39,7 @@ The hub's neighbours sent each packet twelve times, since they could not otherwi
 The workers were pinned to consecutive threads, which may share cores; that was not checked.
 
 **The cost.** TCP from one worker into four is limited by its ingress, which now feeds four receivers and hears from four. We did not find which of those costs the fifth.
+With lanes by hop limits, and a link that cuts every burst, four runs gave 4.1 Gbit/s (3.4-4.2) against 3.7 (2.6-4.9) with lanes off.
 
 ## Sixteen reordered packets
 

@@ -5,6 +5,8 @@ namespace {
 
 // A confirm that was lost is repeated, so a longer time is no round trip.
 constexpr Duration kLongestRoundTrip = 2s;
+// A slower link is a small part of one worker's work, and each lane's reports would take from its rate.
+constexpr double kLeastMbpsForLanes = 1000;
 
 std::uint32_t stamp_of(Instant now) { return now.time_since_epoch() / 1ms; }
 
@@ -23,8 +25,9 @@ void Handshake::draw_nonce() {
 }
 
 Hello Handshake::make(HelloStage stage, const Hello& echoed, Instant now) const {
+  const bool is_slow = port_.capacity_mbps > 0 && port_.capacity_mbps < kLeastMbpsForLanes;
   // Through a NAT all workers share a port, and their hop limits tell only them apart.
-  const std::uint8_t workers = port_.roams ? 0 : shell_.workers();
+  const std::uint8_t workers = port_.roams || is_slow ? 0 : shell_.workers();
   return {
       .stage = stage,
       .sender = {router_.id, port_.number, unused_nonce_, kCapabilities, port_.encrypt, port_.roams, workers},

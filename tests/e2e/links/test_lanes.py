@@ -1,6 +1,7 @@
 """A link uses all the workers of either end (rule L15)."""
 import select
 import socket
+from pathlib import Path
 
 import pytest
 
@@ -15,7 +16,7 @@ class Watcher(Relay):
     """Notes the lane, source port and hop limit of each customer's packet from `a`."""
 
     def __init__(self, a, b):
-        self.sources = set()
+        self.sources, self.only_hop_limit = set(), None
         super().__init__(a, b)
         self.as_b[DATA_CHANNEL].setsockopt(socket.SOL_IP, IP_RECVTTL, 1)
 
@@ -28,12 +29,14 @@ class Watcher(Relay):
                 continue
             if b"<customer>" in datagram:
                 self.sources.add((datagram[1] % LANES, port, notes[0][2][0]))
-            self.send_as_a(channel, datagram)
+            if not notes or self.only_hop_limit in (None, notes[0][2][0]):
+                self.send_as_a(channel, datagram)
 
 
-def sources_of_data(network, a, b):
+def sources_of_data(network, a, b, **port):
     """Of 200 hosts' packets, which must all arrive both ways."""
     line = Watcher(a, b)
+    b.config["port"][0].update(port)
     network.start()
     near, far = Customer(a), Customer(b)
     for sender, receiver in (near, far), (far, near):
@@ -52,9 +55,26 @@ def test_one_worker_reaches_each_of_four_from_its_usual_port(network):
     assert len({hop_limit for _, _, hop_limit in sources}) == len(sources) == 4, "or Linux would join them"
 
 
+def test_a_link_that_is_stated_to_be_slow_keeps_one_lane(network):
+    a, b = network.add("a"), network.add("b", workers=4)
+    assert len(sources_of_data(network, a, b, capacity_mbps=999)) == 1
+
+
 @pytest.mark.parametrize("workers", [(1, 4), (4, 1)])
 @pytest.mark.parametrize("old", [0, 1])
 def test_a_neighbor_of_0_10_0_keeps_a_lane_for_each_sending_worker(network, released, workers, old):
     routers = [network.add(name, workers=count) for name, count in zip("ab", workers)]
     routers[old].bin_dir = released("0.10.0")
     assert len(sources_of_data(network, *routers)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lane that is shut out takes the link down")
+def test_a_filter_that_admits_only_the_usual_hop_limit_loses_nothing(network):
+    a, b = network.add("a"), network.add("b", workers=4)
+    line = Watcher(a, b)
+    network.start()
+    line.only_hop_limit = int(Path("/proc/sys/net/ipv4/ip_default_ttl").read_text())
+    near, far = Customer(a), Customer(b)
+    for host in range(2, 42):
+        near.send(far.address, b"<customer>", source=f"10.1.0.{host}")
+    wait_for(lambda: len(far.received) == 40, "the packets", timeout=3)
