@@ -66,4 +66,10 @@ With 24 Mbit/s of small flows and one of 7.5 on six members of 10, these are the
 
 **Left.** Weights cannot part a large flow from small ones. One that needs nearly all of a member may find no weights that leave it alone there, and then goes from member to member. A lone transfer can also stay on a thin member, with the chance that its rate gives it.
 
-Seed 515 of `--bundles` had a member that shrank to 1 Mbit/s and kept its share. It now holds.
+One reading's queue behind a stated rate at first counted as full, so a stall could lower a weight for ten minutes. It now takes two.
+
+## Drawn schedules
+
+Of 10,000 fresh ones with `--bundles`, from seed 3,000,001, 8 broke recovery and one had a window with nothing to judge. About 10 fail without bundles. No other promise broke.
+Six were traced, each to a link impaired to 1 or 2 Mbit/s, and only one of those was a member. Seed 515 had such a member, which kept its share, and now holds. Seed 1000834 holds too, but did so before the weights, and its false alarm was never explained.
+A simulation of Corvel with bundles of four was given up: it played 2.4 s in four minutes.
