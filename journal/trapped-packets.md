@@ -30,6 +30,9 @@ A router stamps only if it knows of a failure on its former route. Otherwise it 
 - **The router before keeps a copy,** and sends it again on word that the first was trapped. No router would accept a packet twice, but that is a return in all but name, and every packet would pay for the copy.
 - **Costing out the link back for a moment** would make the way round a default route, in a topology that was never true.
 
-## A fault on the way
+## Two faults on the way
+
+The first search also chose stretches of several legacy routers, by their present routes. But stretches run on steady routes, so beside a second stall such a path led back into the trail, and `stalls-small.toml` lost 3 packets with seed 2.
+Now only the last part of a path is a route. A packet that must leave that part takes the same route, marked.
 
 One of 1,500 schedules with restarts broke the second promise (seed 2941). A packet that waits for a starting router was decided twice. The first decision stamped it and completed its open ID, and the second sent it by the default route.

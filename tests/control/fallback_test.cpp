@@ -239,8 +239,8 @@ struct Trapped : ::testing::Test {
 
 TEST_F(Trapped, APacketWithNoIdGetsAPathClearOfItsTrail) {
   for (const Cost failure : {kUnusable, kSuspectPenalty + 5}) {
-    for (const int second : {4, 5}) {
-      Listeners net = after_failure({2, second}, failure);
+    for (const int second : {4, 3}) {
+      Listeners net = after_failure({2, second, 5}, failure);
       EXPECT_THAT(net.carry(1, 6), ElementsAre(1, 2, 3, 4, 5, 6));
       EXPECT_EQ(net.mark, Downgrade::kNone);
     }

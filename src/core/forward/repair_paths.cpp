@@ -62,24 +62,18 @@ RepairPaths::Way RepairPaths::search(NodeIndex self, NodeIndex egress, TrailView
   return {};
 }
 
-// An upgraded router may take any link. A legacy one leads along its default routes to the next upgraded one.
+// An upgraded router may take any link, and a legacy one any that enters an upgraded one. A longer stretch
+// would run on steady routes (rule O6), which may differ from this view's and leave the packet no way on.
 std::vector<RepairPaths::Way> RepairPaths::longer_ways(const Way& way, NodeIndex end, TrailView visited,
-                                                       std::vector<bool>& reached) {
+                                                       std::vector<bool>& reached) const {
   const bool is_stretch = !way.empty() && graph().modes[end] == Mode::kLegacy;
-  const auto tree = trees_.find(end);
   std::vector<Way> longer;
-  for (std::vector<Way> open{way}; !open.empty();) {
-    const Way so_far = std::move(open.back());
-    open.pop_back();
-    const NodeIndex from = so_far.empty() ? end : ends(so_far.back()).to;
-    for (EdgeIndex edge = graph().shape->first_edge(from); edge < graph().shape->end_edge(from); ++edge) {
-      const NodeIndex to = ends(edge).to;
-      const bool goes_on = is_stretch && graph().modes[to] == Mode::kLegacy;
-      const bool is_new = goes_on ? tree != trees_.end() && tree->second[to].parent == edge : !reached[to];
-      if (!is_new || !may_follow(so_far, edge, visited)) continue;
-      reached[to] = reached[to] || !goes_on;
-      (goes_on ? open : longer).emplace_back(so_far).push_back(edge);
-    }
+  for (EdgeIndex edge = graph().shape->first_edge(end); edge < graph().shape->end_edge(end); ++edge) {
+    const NodeIndex to = ends(edge).to;
+    if (reached[to] || (is_stretch && graph().modes[to] == Mode::kLegacy) || !may_follow(way, edge, visited))
+      continue;
+    reached[to] = true;
+    longer.emplace_back(way).push_back(edge);
   }
   return longer;
 }

@@ -39,7 +39,8 @@ class RepairPaths {
   };
 
   Way search(NodeIndex self, NodeIndex egress, TrailView visited);
-  std::vector<Way> longer_ways(const Way& way, NodeIndex end, TrailView visited, std::vector<bool>& reached);
+  std::vector<Way> longer_ways(const Way& way, NodeIndex end, TrailView visited,
+                               std::vector<bool>& reached) const;
   Way completed(Way way, NodeIndex egress, TrailView visited);
   bool may_follow(const Way& way, EdgeIndex edge, TrailView visited) const;
   const RouteTree* tree_from(NodeIndex root);

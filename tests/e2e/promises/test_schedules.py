@@ -9,6 +9,10 @@ def test_a_schedule_that_once_failed_holds(plantain, schedule):
     plantain("sim", "--rough", schedule)
 
 
+def test_a_path_round_a_stall_does_not_count_on_other_alarms(plantain, repository):
+    plantain("sim", repository / "scenarios" / "stalls-small.toml", "--seed", 2)
+
+
 @pytest.mark.parametrize("name", ["stalls-small", "capacity-small"])
 def test_a_small_scenario_holds(plantain, repository, name):
     plantain("sim", repository / "scenarios" / f"{name}.toml")
