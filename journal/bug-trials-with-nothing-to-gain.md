@@ -70,6 +70,18 @@ Three more bundles of rules changed nothing, on those and 13 harsh stories: 41 r
 
 Four of the six other stories that lasted among those 1,200 lose under 1%. In three a price falls for over 5 s before any traffic meets the shrunken link.
 
+## On untouched seeds
+
+**The gains on hard stories did not carry over.** Of 3,000 stories from 5000001, 16 last, against 12 with only the four mends above. Six are new and two are gone, which chance could do. 3% fewer packets are lost in all, and the worst loses 40% on both builds.
+Hard stories are chosen for failing on earlier builds, so any change of timing flatters them. Of 600 wide stories 5 last, and of 300 harsh ones 3.
+
+| Left | Seeds |
+| --- | --- |
+| A shrunken link is needed, and a thin way round hides a third with room | 5002741 |
+| Three nearly full ways, of which one is a legacy router's and stays out | 5000639, 5002788 |
+| A slightly lossy link leaves for a moment's backlog, and its traffic meets a shrunken one | 5001597 |
+| The story takes a sound, thin way for faulty, since it shares a lossy link | Wide 5000024 |
+
 ## Rules that were deleted
 
 Of 170 hard runs 26 lasted. Without the wait for prices after a harmful link has left and the unaware other end, 27 did, and 5% fewer packets were lost. Without the stay of a link that prices fill and the mark of a slightly graded link as shrunk, 25 did.

@@ -9,7 +9,7 @@ That replaces `ways_round`, `need_watch`, `overrun_watch`, the forwarder's sampl
 
 ## Results
 
-No build after the first was measured on thousands of untouched stories. The later changes below were tuned on the hard stories of these seeds.
+The later changes below were tuned on the hard stories of these seeds. [A later build](bug-trials-with-nothing-to-gain.md#on-untouched-seeds) was measured on others.
 
 | Runs | 0.10.0 | Trials | Build |
 | --- | --- | --- | --- |
