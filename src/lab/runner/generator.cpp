@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/base/thread_priority.hpp"
 #include "lab/runner/bundles.hpp"
 #include "lab/runner/interruption.hpp"
 #include "lab/trace/traffic_trace.hpp"
@@ -19,6 +20,8 @@ constexpr std::size_t kLargestBundle = 30'000;
 // A datagram costs as much as thirty packets. So on a full host, a source waits until it has a few.
 constexpr double kPacketsWorthADatagram = 4;
 constexpr Duration kLongestThrift = 16ms;
+// A hub's worker can rise by eight.
+constexpr int kStepsAboveRouters = 10;
 
 struct Cursor {
   std::uint64_t next_id;
@@ -38,6 +41,7 @@ class Generator {
   Generator(const TrafficJob& job, Instant zero)
       : job_(job), zero_(zero), socket_({{IpFamily::kV4, {127, 0, 0, 1}}, 0}), log_(job.logs) {
     std::vector<std::vector<Cursor>> cursors(job.scenario.modes.size());
+    const double overload = peak_overload(job.scenario);
     std::vector<double> pps(cursors.size(), 1);
     const Duration joined = std::max(elapsed(), Duration{});
     const TrafficSettings& traffic = job.scenario.traffic;
@@ -45,7 +49,7 @@ class Generator {
       const Stream& stream = job.model.streams()[index];
       const std::uint64_t first = packet_id(index, job.model.count_due(index, joined));
       cursors[stream.source].push_back({first, job.model.due(first), is_watched(stream, traffic)});
-      pps[stream.source] += stream.pps;
+      pps[stream.source] += stream.pps * overload;
     }
     // Capacities are scaled for the bundles that an idle host makes.
     const Duration longest = job.scenario.capacity ? 0s : kLongestThrift;
@@ -98,6 +102,7 @@ class Generator {
 
   void note_lag(Cursor& cursor, Duration time) {
     const Duration lag = time - cursor.due;
+    priority_.note_lag(lag - job_.fitting.bundle_wait);
     for (Duration longest = job_.tally.longest_lag; lag > longest;) {
       if (job_.tally.longest_lag.compare_exchange_weak(longest, lag)) break;
     }
@@ -142,10 +147,17 @@ class Generator {
   std::size_t used_ = 0;
   std::uint64_t sent_ = 0;
   Spell skip_;
+  CustomerPriority priority_;
   Duration shortest_sleep_if_full_ = job_.scenario.capacity ? kShortestGeneratorSleep : 1ms;
 };
 
 }  // namespace
+
+void CustomerPriority::note_lag(Duration lag) {
+  if (lag < kNotedLag || std::exchange(is_raised_, true)) return;
+  const int routers = thread_nice();
+  for (int step = 1; step <= kStepsAboveRouters; ++step) set_thread_nice(routers - step);
+}
 
 Instant TrafficJob::await_zero() const {
   while (tally.zero.load() == kNever) std::this_thread::sleep_for(10ms);

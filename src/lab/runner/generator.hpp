@@ -24,6 +24,16 @@ struct TrafficJob {
   Instant await_zero() const;
 };
 
+// Real customers do not queue for their router's cores. So a generator or a sink that has once been kept
+// waiting outranks the routers from then on, as far as Linux allows.
+class CustomerPriority {
+ public:
+  void note_lag(Duration lag);
+
+ private:
+  bool is_raised_ = false;
+};
+
 // Returns at the scenario's end.
 void run_generator(const TrafficJob& job);
 

@@ -35,6 +35,7 @@ void run_sink(const TrafficJob& job) {
   const Instant zero = job.await_zero();
   const Instant end = zero + job.scenario.duration + kLongestTransit;
   std::this_thread::sleep_until(zero);
+  CustomerPriority priority;
   std::uint64_t overflows = 0;
   Instant checked_at = zero;
   const auto look_for_overflows = [&] {
@@ -56,6 +57,7 @@ void run_sink(const TrafficJob& job) {
     job.tally.arrived += arrived;
     if (round >= checked_at + kBetweenOverflowChecks) look_for_overflows();
     std::this_thread::sleep_until(round + interval);
+    priority.note_lag(now() - round - interval);
   }
   look_for_overflows();
   job.tally.sink_overflows += overflows;

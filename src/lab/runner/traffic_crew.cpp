@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "common/base/thread_priority.hpp"
 #include "lab/runner/sink.hpp"
 
 namespace plantain {
@@ -16,14 +15,6 @@ constexpr double kPacketSeconds = 0.25e-6;
 constexpr double kByteSeconds = 1e-9;  // For packets of one size, if that comes to more.
 constexpr double kDatagramSeconds = 5e-6;
 constexpr double kCoresPerProcess = 0.5;
-// Real customers do not queue for their router's cores, and a hub's worker can rise by eight steps.
-constexpr int kStepsAboveRouters = 10;
-
-// As far as Linux allows.
-void outrank_routers() {
-  const int routers = thread_nice();
-  for (int step = 1; step <= kStepsAboveRouters; ++step) set_thread_nice(routers - step);
-}
 
 std::shared_ptr<TrafficTally> map_shared_tally() {
   void* memory =
@@ -72,10 +63,7 @@ TrafficCrew::TrafficCrew(const Scenario& scenario, const Placement& placement,
        share_out(placement.local_routers(), estimate_work(scenario, model, fitting.bundle_wait))) {
     const TrafficJob job{scenario, model, placement, routers, logs, fitting, *tally_};
     for (const auto& [name, run] : {std::pair{"lab-generator", &run_generator}, {"lab-sink", &run_sink}}) {
-      processes_.push_back(ChildProcess::fork(name, [&, run = run] {
-        outrank_routers();
-        run(job);
-      }));
+      processes_.push_back(ChildProcess::fork(name, [&, run = run] { run(job); }));
     }
   }
 }
