@@ -21,6 +21,10 @@ Priority alone more than doubled their cost. A late generator had been bundling 
 Its profile is then the kernel's loopback path. So they now bundle on purpose, for up to 16 ms, but only on a host that has been 90% busy for a second.
 That also makes the ingress's work a little lighter than on an idle host, and an outage's edges 4 ms less sharp. Reading the sinks less often gained little or nothing.
 
+With the priority raised from the start, `overload.py --slow-hub` failed two runs of three on four shared cores. That test gives a router a set share of one core, so we now raise it only after a lag of 50 ms.
+It may not have been the cause: while other work ran on those cores, the new rule failed nine of nine and the old lab two of three. The table is from before that change.
+After it, 200 routers on four full cores lagged 55 to 76 ms and held in three runs, where the old lab lagged 247 to 360 ms and was judged in one.
+
 So the generators are no cheaper than they were, only on time. Without the privilege to raise their priority, they have only the bundling, which was not measured alone.
 
 The machine is still 98% busy. A cut's median disruption is 0.9 to 2.2 s there, which says nothing about the router on a host with room.

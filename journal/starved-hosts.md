@@ -17,6 +17,9 @@ Nothing says where an untraced packet went, so the 2 s that traffic gets to leav
 A host's spells under 5 s apart are one, so flickering earns no more grace. A host that is merely full is not starved, since its routers may be the cause.
 And if a quarter of the routers were starved, nobody is, and the run is unjudged as before.
 
+An independent model-run check dropped large datagrams to a host, with and without stalls of its generator, and each run failed as it should.
+But five stalls of 0.4 s set that host apart for 16 s of 18, and only its transit traffic showed the fault. A host of stub routers would have passed, so the verdict's line now says how much was left out and lost.
+
 ## Starving routers on one machine
 
 Signals stop the routers for a share of every 50 ms. That needs no privilege and burns no CPU, as busy loops would.

@@ -46,6 +46,7 @@ TEST_F(Starved, PacketsToAStarvedHostAreCountedApartAndTheRestAreJudged) {
   EXPECT_EQ(report.packets.sent - report.packets.delivered, 800);
   EXPECT_THAT(report.notes, Contains(HasSubstr("host 1 was short of CPU from 1.00 to 5.00 s")));
   EXPECT_THAT(report.notes, Contains(HasSubstr("800 packets from or to starved routers, of which 800")));
+  EXPECT_THAT(summary_text(report), HasSubstr("broken. Left out for starved routers: 800 packets, 800 of"));
 }
 
 TEST_F(Starved, TrafficWithAnotherWayGetsTwoSecondsToLeave) {

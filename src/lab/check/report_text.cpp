@@ -130,6 +130,10 @@ std::string verdict_text(const Report& report) {
     text +=
         report.has_defects ? "FAILED: the simulator found a defect." : kVerdicts.at(raw(report.verdict()));
   }
+  if (const std::uint64_t apart = report.packets.starved_ends + report.packets.starved_ways; apart > 0) {
+    text += fmt::format(" Left out for starved routers: {} packets, {} of them lost.", count_text(apart),
+                        count_text(report.packets.starved_ends_lost + report.packets.starved_ways_lost));
+  }
   return text + untested_text(report) + '\n';
 }
 
