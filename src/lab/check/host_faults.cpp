@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kPulseDoubt = 2 * kLabPulseInterval;
 
 // One start of the lab on a host.
-struct Life {
+struct LabLife {
   Spell heard{Duration::max(), Duration::min()};  // By anyone.
   const HostFigures* figures = nullptr;           // If it finished.
   std::vector<Spell> freezes;
@@ -41,7 +41,7 @@ class FaultFinder {
     for (const HostRun& host : run.hosts) {
       if (!host.figures) continue;
       for (const Contact& contact : host.figures->contacts) {
-        Life& life = lives_[contact.host][contact.life];
+        LabLife& life = lives_[contact.host][contact.life];
         life.heard = {
             contact.life == 0s ? 0s : std::max(contact.life, std::min(life.heard.from, contact.sent.from)),
             std::max(life.heard.to, contact.sent.to)};
@@ -93,12 +93,12 @@ class FaultFinder {
     run_.findings.push_back(fmt::format("host {} {} at {:.2f} s", host, what, to_seconds(at)));
   }
 
-  void follow(std::size_t host, std::map<Duration, Life>& lives) {
+  void follow(std::size_t host, std::map<Duration, LabLife>& lives) {
     std::vector<RouterIndex> routers;
     for (RouterIndex router = 0; router < host_of_.size(); ++router) {
       if (host_of_[router] == host) routers.push_back(router);
     }
-    lives.try_emplace(0s, Life{.heard = {}});
+    lives.try_emplace(0s, LabLife{.heard = {}});
     for (auto each = lives.begin(); each != lives.end(); ++each) {
       auto& [began, life] = *each;
       if (began > 0s) start_again(host, routers, {began, life.heard.from});
@@ -149,7 +149,7 @@ class FaultFinder {
                            std::min(own.heard.to, other.heard.to)};
         for (const Spell& silence : silences_of(*own.figures, sender, began, within)) {
           Duration unexplained = silence.to - silence.from;
-          for (const Life* life : {&own, &other}) {
+          for (const LabLife* life : {&own, &other}) {
             for (const Spell& freeze : life->freezes) unexplained -= silence.overlap(freeze);
           }
           if (unexplained >= kShortestHostFault) cuts.push_back(silence);
@@ -160,7 +160,7 @@ class FaultFinder {
 
   Run& run_;
   std::span<const std::size_t> host_of_;
-  std::map<std::size_t, std::map<Duration, Life>> lives_;  // By host, and by when they began.
+  std::map<std::size_t, std::map<Duration, LabLife>> lives_;  // By host, and by when they began.
 };
 
 }  // namespace
