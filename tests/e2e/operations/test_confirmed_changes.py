@@ -79,6 +79,7 @@ def test_a_router_whose_disk_hangs_keeps_its_own_traffic_off_a_drained_port(netw
     a, b, c = network.build("ab ac bc")
     network.start()
     a.run("drain", "--port", 1)
+    wait_for(lambda: b.route_to(a) == ["b", "c"], "the neighbour to hear of it")
     a.kill()
     if not is_on_disk:
         (a.state / "drained-port-1").unlink()
