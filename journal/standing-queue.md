@@ -30,6 +30,25 @@ Medians of 14 runs on Zen 3, with sixteen streams.
 An earlier series allowed 0.3 ms, with a share 39 times as large and rounds of 0.2 ms. It reached a median of 2.5 ms at 4.7 Gbit/s, below that day's 5.4 of 0.8.0. So the aim of 2 ms for all traffic costs more than the whole gain in rate.
 Short rounds were our own wrong guess: they seemed free, but the ingress got its acknowledgements in five times as many batches.
 
+## A shorter queue
+
+The round trip was still 10 ms. The share that holds 32 streams at their windows is fixed by TCP, so the wait at which it is reached is ours to choose: 1 ms is now allowed, and the scale is 100 ms where it was 400. The largest share stays 1 in 64.
+TCP inside a plain tunnel is signalled too, if the inner packet's length fits exactly.
+
+Three runs each on a crowded Zen 5, with [frames](frames.md):
+
+| | Gbit/s | Round trip, median ms |
+| --- | --- | --- |
+| 0.10.0 | 7.3 (5.1-7.7) | 10.9 (10.8-22.8) |
+| 3 ms and a scale of 400 | 7.9 (7.7-8.2) | 8.8 (6.4-9.5) |
+| **1 ms and 100** | 8.8 (7.5-9.6) | 4.9 (4.1-7.5) |
+| That, and only 2 ms excused as a burst for 500 ms after a queue has stood | 8.6 (6.7-8.8) | 5.1 (4.2-5.2) |
+| That with 0.5 ms allowed and 1 ms excused | 8.4 (7.5-8.8) | 4.3 (4.3-5.9) |
+| That with a quarter of the device's busy time | 8.1 (7.5-8.4) | 4.0 (3.8-4.3) |
+| 1 ms and 2 ms excused, with rounds of 1 MB | 8.4 (7.4-8.6) | 4.4 (3.2-4.5) |
+
+We had guessed that the 20 ms excused for a burst set the floor. Shortening them gained little, and needs more state, so they stay.
+
 ## Voice
 
 Voice has its own socket on a link, but shares the device's queue and waits for rounds. So while there is voice, an edge sends every 0.4 ms, and reads up to 128 frames ahead so that voice can pass them.
