@@ -374,6 +374,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [Acknowledged links on busy hosts](busy-hosts.md)
 - [Carrying customers' traffic through the TUN device](edge-speed.md)
 - [Packets per core](forwarding-speed.md)
+- [Carrying TCP's frames whole](frames.md)
 - [A worker that is short of CPU grants a rate](grants.md)
 - [What beats cost](idle-beats.md)
 - [Lanes agreed in the hello](lanes.md)
