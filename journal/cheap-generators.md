@@ -22,7 +22,8 @@ Its profile is then the kernel's loopback path. So they now bundle on purpose, f
 That also makes the ingress's work a little lighter than on an idle host, and an outage's edges 4 ms less sharp. Reading the sinks less often gained little or nothing.
 
 With the priority raised from the start, `overload.py --slow-hub` failed two runs of three on four shared cores. That test gives a router a set share of one core, so we now raise it only after a lag of 50 ms.
-It may not have been the cause: while other work ran on those cores, the new rule failed nine of nine and the old lab two of three. The table is from before that change.
+It may not have been the cause: while other work ran on those cores, the new rule failed nine of nine and the old lab two of three.
+So scenarios with an overload are not bundled either, and then each lab failed three of five. The table is from before these changes.
 After it, 200 routers on four full cores lagged 55 to 76 ms and held in three runs, where the old lab lagged 247 to 360 ms and was judged in one.
 
 So the generators are no cheaper than they were, only on time. Without the privilege to raise their priority, they have only the bundling, which was not measured alone.

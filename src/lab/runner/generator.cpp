@@ -20,6 +20,7 @@ constexpr std::size_t kLargestBundle = 30'000;
 // A datagram costs as much as thirty packets. So on a full host, a source waits until it has a few.
 constexpr double kPacketsWorthADatagram = 4;
 constexpr Duration kLongestThrift = 16ms;
+constexpr Duration kShortestThriftySleep = 1ms;
 // A hub's worker can rise by eight.
 constexpr int kStepsAboveRouters = 10;
 
@@ -41,7 +42,6 @@ class Generator {
   Generator(const TrafficJob& job, Instant zero)
       : job_(job), zero_(zero), socket_({{IpFamily::kV4, {127, 0, 0, 1}}, 0}), log_(job.logs) {
     std::vector<std::vector<Cursor>> cursors(job.scenario.modes.size());
-    const double overload = peak_overload(job.scenario);
     std::vector<double> pps(cursors.size(), 1);
     const Duration joined = std::max(elapsed(), Duration{});
     const TrafficSettings& traffic = job.scenario.traffic;
@@ -49,13 +49,11 @@ class Generator {
       const Stream& stream = job.model.streams()[index];
       const std::uint64_t first = packet_id(index, job.model.count_due(index, joined));
       cursors[stream.source].push_back({first, job.model.due(first), is_watched(stream, traffic)});
-      pps[stream.source] += stream.pps * overload;
+      pps[stream.source] += stream.pps;
     }
-    // Capacities are scaled for the bundles that an idle host makes.
-    const Duration longest = job.scenario.capacity ? 0s : kLongestThrift;
     for (const RouterIndex router : job.routers) {
       sources_.push_back({job.placement.access(router), cursors[router],
-                          std::min(from_seconds(kPacketsWorthADatagram / pps[router]), longest)});
+                          std::min(from_seconds(kPacketsWorthADatagram / pps[router]), kLongestThrift)});
     }
   }
 
@@ -73,7 +71,7 @@ class Generator {
         log_.flush();
         next_flush = round + kFlushInterval;
       }
-      const Duration shortest = job_.tally.is_host_full ? shortest_sleep_if_full_ : kShortestGeneratorSleep;
+      const Duration shortest = is_thrifty() ? kShortestThriftySleep : kShortestGeneratorSleep;
       std::this_thread::sleep_until(zero_ + std::max(next, round + shortest));
     }
     for (Source& source : sources_) send_due(source);
@@ -84,6 +82,7 @@ class Generator {
 
  private:
   Duration elapsed() const { return now() - zero_; }
+  bool is_thrifty() const { return may_be_thrifty_ && job_.tally.is_host_full; }
 
   void send_due(Source& source) {
     const Duration time = elapsed();
@@ -96,7 +95,7 @@ class Generator {
       source.next_send =
           std::min(source.next_send, cursor.due + (cursor.watched ? Duration{} : job_.fitting.bundle_wait));
     }
-    if (job_.tally.is_host_full) source.next_send = std::max(source.next_send, time + source.thrift);
+    if (is_thrifty()) source.next_send = std::max(source.next_send, time + source.thrift);
     send_bundle(source);
   }
 
@@ -148,7 +147,8 @@ class Generator {
   std::uint64_t sent_ = 0;
   Spell skip_;
   CustomerPriority priority_;
-  Duration shortest_sleep_if_full_ = job_.scenario.capacity ? kShortestGeneratorSleep : 1ms;
+  // Capacities and overloads are set for the bundles that an idle host makes.
+  bool may_be_thrifty_ = !job_.scenario.capacity && peak_overload(job_.scenario) == 1;
 };
 
 }  // namespace
