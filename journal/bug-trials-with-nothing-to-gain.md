@@ -30,6 +30,7 @@ Leaving, and coming back if a link of the way round then floods a long round tri
 | An idle direction stayed a last resort, since its heir had once been full and now had "far more than the link ever had". | 90% | That excuse holds only for an heir that is still full, and not for a last resort. |
 | A link that had ceased to be a last resort lost its price, and overflowed at its mend. | 0.35% | It keeps its price while it is out as harmful. |
 | TCP that already filled a sound link got it left for an overflow (seed 864 with transfers). | | Only a link that had room, and whose traffic does not ease. |
+| So did TCP that came with the faulty link's traffic, and lost 5 to 16% by turns (seed 2). | | It must lose over 10% throughout. |
 
 ## An upgraded source among nearly full ways
 

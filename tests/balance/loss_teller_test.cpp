@@ -45,6 +45,14 @@ TEST_F(LosingLink, IsFloodedOnlyByTrafficThatIsNewAndDoesNotEase) {
   EXPECT_FALSE(link.meter.gauge.is_flooded());
 }
 
+TEST_F(LosingLink, IsNotFloodedByTrafficThatHoversAboutTheLossOfTcp) {
+  run(5s, 1);
+  run(600ms, 5.4);
+  run(600ms, 6);
+  ASSERT_FALSE(link.meter.gauge.present().is_responsive());
+  EXPECT_FALSE(link.meter.gauge.is_flooded());
+}
+
 TEST_F(LosingLink, SaysHowMuchMoreItDeliversThanBefore) {
   EXPECT_EQ(run(5s, 3), 0);
   run(500ms, 9);

@@ -57,6 +57,8 @@ void LossGauge::note(const DeliveryLog& log, unsigned loss_grade) {
   // The mean is steadier, and the glance knows sooner of a change.
   if (std::abs(glance.offered() - present_.offered()) > kChange * present_.offered()) present_ = glance;
   if (spell_ == 0) present_.lost = 0;
+  // TCP that fills a link hovers about that share.
+  has_eased_ |= spell_ >= kGlance && present_.is_responsive();
   if (is_harmful() && present_.delivered > kLeastTraffic / 2)
     present_.lost = std::max(present_.lost, likely_harm_ * present_.delivered);
 
