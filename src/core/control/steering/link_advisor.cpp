@@ -83,9 +83,9 @@ void LinkAdvisor::note_new_costs(const Graph& graph, std::span<const EdgeIndex> 
     if (is_costed_out(graph.costs[edge])) left.push_back(graph.shape->near_end(edge));
   }
   for (auto& [number, port] : ports_) {
-    const auto is_of_another = [&](EdgeIndex edge) {
-      return graph.shape->near_end(edge) != port.far_end &&
-             graph.shape->near_end(graph.shape->edges()[edge].reverse) != port.far_end;
+    const auto is_of_another = [&, far_end = port.far_end](EdgeIndex edge) {
+      return graph.shape->near_end(edge) != far_end &&
+             graph.shape->near_end(graph.shape->edges()[edge].reverse) != far_end;
     };
     port.trial.note_new_costs(left, std::ranges::any_of(repriced, is_of_another), now);
   }
