@@ -37,6 +37,9 @@ Wake-ups for each router when Corvel's largest hub crashes, simulated with no tr
 
 A hub keeps the short slice, since on a core that its own worker fills, each hop of a flood would wait for that worker's slice.
 
+With all of this release's changes, in three runs that alternated with 0.10.0's, 30 crashes took 56 / 203 ms (median / p99) against 160 / 399, and a router's change 0.84 s of CPU against 1.31.
+The goals were 30 / 80 and 0.5. Changes of links gained nothing. [The benchmarks](../docs/benchmarks.md#outages) have the table.
+
 ## Choices
 
 **The accused ends it, by any new version.** Had the accuser's own link decided, its withdrawal would have ended the accusation before the other alarms had crept across the network. And a router with two cut links would have stayed suspect for 800 ms.
@@ -55,6 +58,7 @@ Only the named version counts, and no older one. So it is a function of the data
 
 ## What is left
 
+- **A burst of false alarms grows.** When traffic starts at full rate, some 15 routers can stall and be accused. Three such runs counted 160 to 199 healthy links costed out, against 53 to 88 without accusations. No more packets were lost or late.
 - **The first alarm comes after 30 to 50 ms** on a busy host: 20 of silence, three polls, and mostly L4's 18 for the network's size. Trusting turned-back inquiries sooner raised false alarms, which then switched proofs off.
 - **In a stable network, pairs wait 300 ms** for a router that may only be stalled (M7), as the fourth promise asks. Three or four of those seven crashes read 290 to 450 ms, most likely for that.
 - **The profile is flat.** The kernel has 37% of control's time and allocation 7%. An upgraded router chooses again among its paths on the control thread, and a second after a restart the planners spend 0.65 s on their review.

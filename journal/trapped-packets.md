@@ -24,6 +24,11 @@ The planner's complete search would add a wait for a thread at nice 10, and the 
 
 A router stamps only if it knows of a failure on its former route. Otherwise it may be the one that has not heard, and would spend the packet's only ID on a path into the failure.
 
+## What it gained
+
+Among 420 real routers, over the same 102 cuts, each lost 2.7 watched packets where 0.10.0 lost 4.8. The other changes of the release were in those runs too.
+One cut in five still lost some, as before. A cut is lossless only if every packet that it traps can be stamped.
+
 ## Dropped on paper
 
 - **An ID of one hop, left open** for an upgraded egress too, is shorter. But upgraded routers would then forward a stamped packet that they have not checked.
