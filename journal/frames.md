@@ -33,7 +33,7 @@ Zen 3, one worker, medians and ranges of three alternating runs. "Before" has th
 | IMIX at the edge, thousands a second | 232 (222-238) | 228 (227-233) | 226 (199-231) |
 | IMIX in transit, millions | 2.24 (2.10-2.46) | 2.42 (2.38-2.42) | 2.26 (2.00-2.26) |
 
-So frames gain 12% and 19%, where 30% and 20% were wanted. The last figure still had the stall that is among the wrong guesses below.
+So frames gain 12% and 19%, where 30% and 20% were wanted. Nine later and noisier runs gave frames alone 25%: 6.8 (4.9-8.0) against 5.4 (4.4-7.9). The figure for transit still had the stall that is among the wrong guesses below.
 [The benchmarks](../docs/benchmarks.md#customer-to-customer) have them together with [the shorter queue](standing-queue.md#a-shorter-queue).
 
 ## The roofline
@@ -52,6 +52,7 @@ So on this processor 1.7 times 0.10.0 is out of reach with no code of ours at al
 
 ## Not built
 
+- **Fetching the send buffer while the last burst is signed** gave 7.1 Gbit/s (4.2-9.4) against 6.7 (3.6-8.3) in nine runs, and not fetching it at all 6.7 (3.0-8.1). That is within the noise.
 - **A leaner path for transit.** `Engine::receive` is 13% of a hub on Zen 3, and its profile is flat. [An earlier try](forwarding-speed.md) of a separate path saved a twelfth of the forwarder's time. A cache of decisions by header, path ID and trail might save a tenth of the core in a star, where it always hits. A router among 420 sees thousands of such keys.
 - **Tags by 256-bit carry-less multiplies** would about halve Zen 3's 32%, but Debian's libraries lack them, and we write no cryptography.
 - **Lending the send buffer to the kernel** by `splice` gained a prototype 13% on veth, and nothing with a card's segmentation.

@@ -47,7 +47,18 @@ Three runs each on a crowded Zen 5, with [frames](frames.md):
 | That with a quarter of the device's busy time | 8.1 (7.5-8.4) | 4.0 (3.8-4.3) |
 | 1 ms and 2 ms excused, with rounds of 1 MB | 8.4 (7.4-8.6) | 4.4 (3.2-4.5) |
 
-We had guessed that the 20 ms excused for a burst set the floor. Shortening them gained little, and needs more state, so they stay.
+We had guessed that the 20 ms excused for a burst set the floor. Shortening them gained little there, and needs more state, so they stay.
+
+On a quiet Zen 3, in Gbit/s and then median ms, over nine runs with no fibre and five with 20 ms:
+
+| | 32 streams | Over fibre | Four streams over fibre |
+| --- | --- | --- | --- |
+| 0.10.0 | 5.4 (4.4-7.9), 11.0 | 4.4 (2.7-6.6), 30.3 | 5.5 (4.4-7.0), 25.3 |
+| Frames, 3 ms and 400 | 6.8 (4.9-8.0), 10.0 | 6.0 (4.9-7.1), 26.7 | 6.6 (5.7-7.9), 23.2 |
+| **Frames, 1 ms and 100** | 6.7 (3.6-8.3), 6.6 | 6.1 (4.0-6.4), 24.9 | 5.5 (5.2-6.8), 22.2 |
+| That with 0.5 ms allowed and 2 ms excused | 6.6 (4.1-9.0), 5.3 | | |
+
+So four long streams pay for the shorter queue with all that frames had gained them. The last row would halve the round trip, but has not been tried over fibre.
 
 ## Voice
 
