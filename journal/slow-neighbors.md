@@ -34,3 +34,17 @@ The hub knows what its neighbours cannot: that its own socket overflowed. `overl
 
 Links are still costed out 17 to 58 times a run. Taking a queue back copies it, which may explain the one miss.
 The price: next to an overloaded router, a cut waits for the control channel's 800 ms, and a link that drops only data is not found until the overload ends.
+
+## The slowed hub on a wide host
+
+On an idle machine of 32 virtual cores, the test broke recovery in two runs of CI. In one the hub lost half of the ordinary traffic before the overload began. In the other it overflowed 2.0 to 2.2 s after the overload's end.
+In both, packets waited 200 to 600 ms at the hub under the ordinary 4,840 a second, so that load alone was all that it could carry. One passing run of 0.10.0 shows the same queue, of about 400 ms until 2.2 s after the overload.
+
+| The lab's cores | The hub carries, 0.10.0 | 0.11.0 |
+| --- | --- | --- |
+| 16 or 32, mostly idle | 7,500 to 13,000 (four runs) | 9,000 to 14,400 (three) |
+| 4, with eight labs at once | 28,500 and 28,800 | 20,700 to 36,700 (six) |
+
+The likely cause is that each send must wake a neighbour's idle core, which the hub's thread pays for; that was not profiled. So the test timed the host, and `--slow-hub` now keeps to four cores.
+Its traffic, seed, share of a core and limits are the same. It has more room at the ordinary load than it had on a wide host, and its overload is about 7 times and not 20.
+A hub that has no CPU to spare still takes over 2 s to drain its queue, which is a known issue. The wrong guess was that another test's judge, which ran beside it, was to blame.
