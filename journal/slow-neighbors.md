@@ -44,7 +44,8 @@ In both, packets waited 200 to 600 ms at the hub under the ordinary 4,840 a seco
 | --- | --- | --- |
 | 16 or 32, mostly idle | 7,500 to 13,000 (four runs) | 9,000 to 14,400 (three) |
 | 4, with eight labs at once | 28,500 and 28,800 | 20,700 to 36,700 (six) |
+| 4, alone | | 15,100 and 20,300 |
 
 The likely cause is that each send must wake a neighbour's idle core, which the hub's thread pays for; that was not profiled. So the test timed the host, and `--slow-hub` now keeps to four cores.
-Its traffic, seed, share of a core and limits are the same. It has more room at the ordinary load than it had on a wide host, and its overload is about 7 times and not 20.
+Its traffic, seed, share of a core and limits are the same. It has more room at the ordinary load than it had on a wide host, and its overload is 6 to 13 times and not 14 to 22.
 A hub that has no CPU to spare still takes over 2 s to drain its queue, which is a known issue. The wrong guess was that another test's judge, which ran beside it, was to blame.
