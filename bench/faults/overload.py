@@ -2,7 +2,7 @@
 """Offers one router at least twice what it can carry. Exits 0 only if nothing but data suffered.
 
 What it can carry is what it did carry meanwhile. With --slow-hub its forwarding thread gets about 4% of a
-core, so that a few cores can overload it, and the lab keeps to four cores.
+core, so that a few cores can overload it.
 """
 import argparse
 import json
@@ -24,9 +24,6 @@ LEAST_OVERLOAD = 2
 MOST_MIB = 7
 SETTLING_S = 0.5  # Until the queues are full, more is delivered than is carried.
 SLOW_NICE = 14
-# With more, the hub's thread pays to wake an idle core for each neighbour. On a virtual machine that takes
-# most of its share, and the traffic from before the overload is then too much for it as well.
-SLOW_HUB_CORES = 4
 
 
 def forwarding_thread_of_hub(sample: Sample) -> tuple[int, int] | None:
@@ -102,8 +99,6 @@ def main() -> int:
     parser.add_argument("--out", type=Path, required=True, help="a new folder for traces, samples and report")
     arguments = parser.parse_args()
 
-    if arguments.slow_hub:
-        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-SLOW_HUB_CORES:])
     lab = Lab(arguments.build, arguments.scenario, arguments.out)
     samples, surveys = watch(lab, arguments.slow_hub)
     if lab.process.returncode != 0:
