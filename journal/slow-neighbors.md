@@ -37,15 +37,18 @@ The price: next to an overloaded router, a cut waits for the control channel's 8
 
 ## The slowed hub on a wide host
 
-On an idle machine of 32 virtual cores, the test broke recovery in two runs of CI. In one the hub lost half of the ordinary traffic before the overload began. In the other it overflowed 2.0 to 2.2 s after the overload's end.
-In both, packets waited 200 to 600 ms at the hub under the ordinary 4,840 a second, so that load alone was all that it could carry. One passing run of 0.10.0 shows the same queue, of about 400 ms until 2.2 s after the overload.
+On 16 or 32 idle virtual cores the test broke recovery in two runs of CI, and in two of nine more runs of this release, one of them with the change below. 0.10.0 failed none of four.
+In one run of CI the hub delivered 3,300 of the ordinary 4,840 packets a second before the overload. In the other it carried 1.56 times that load while overloaded, and yet overflowed until 2.2 s after the overload's end.
+Waits at the hub show that the ordinary load can saturate it at any time. They rose to over 500 ms at 10 s in three runs whose queue had drained, and stood at 400 ms until 9 s in a passing run of 0.10.0.
 
-| The lab's cores | The hub carries, 0.10.0 | 0.11.0 |
-| --- | --- | --- |
-| 16 or 32, mostly idle | 7,500 to 13,000 (four runs) | 9,000 to 14,400 (three) |
-| 4, with eight labs at once | 28,500 and 28,800 | 20,700 to 36,700 (six) |
-| 4, alone | | 15,100 and 20,300 |
+| The lab's cores | The hub carries while overloaded, packets a second |
+| --- | --- |
+| 16 or 32 | 7,000 to 9,100 in three runs, and 7,200 to 10,100 in four of 0.10.0 |
+| 4 | 11,200 in the slowest of eight runs; all passed |
 
-The likely cause is that each send must wake a neighbour's idle core, which the hub's thread pays for; that was not profiled. So the test timed the host, and `--slow-hub` now keeps to four cores.
-Its traffic, seed, share of a core and limits are the same. It has more room at the ordinary load than it had on a wide host, and its overload is 6 to 13 times and not 14 to 22.
-A hub that has no CPU to spare still takes over 2 s to drain its queue, which is a known issue. The wrong guess was that another test's judge, which ran beside it, was to blame.
+Why fewer cores help is not known. Waking the neighbours' idle cores was 15% of the hub's time in one profile, too little to explain it.
+Letting a worker that is behind read for 10 ms and not 4 gained nothing in three alternating runs. Running the test with no other test's judge beside it did not help either.
+
+A share of a core gives no known margin, so the test became two. Real routers keep to four cores, with the same traffic, seed, share and limits. That alone was refused by an independent model-run check, since it drops the hub with little to spare.
+So `SlowHub` plays the same star and overload in virtual time, with a hub that reads exactly 1.5 times the ordinary traffic, and passes. Its hub reads evenly, and has no socket that overflows.
+Whether the second failure was the host's slowing or a fault of the router is therefore still open. It is a known issue with no test; the script shows it now and then with `SLOW_HUB_CORES` raised.

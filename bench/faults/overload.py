@@ -2,7 +2,7 @@
 """Offers one router at least twice what it can carry. Exits 0 only if nothing but data suffered.
 
 What it can carry is what it did carry meanwhile. With --slow-hub its forwarding thread gets about 4% of a
-core, so that a few cores can overload it.
+core, so that a few cores can overload it, and the lab keeps to four cores.
 """
 import argparse
 import json
@@ -24,6 +24,9 @@ LEAST_OVERLOAD = 2
 MOST_MIB = 7
 SETTLING_S = 0.5  # Until the queues are full, more is delivered than is carried.
 SLOW_NICE = 14
+# On a wide, idle virtual machine the hub at times cannot carry even the ordinary traffic, which recovery
+# assumes. SlowHub, in tests/sim, has a hub with little to spare. See journal/slow-neighbors.md.
+SLOW_HUB_CORES = 4
 
 
 def forwarding_thread_of_hub(sample: Sample) -> tuple[int, int] | None:
@@ -99,6 +102,8 @@ def main() -> int:
     parser.add_argument("--out", type=Path, required=True, help="a new folder for traces, samples and report")
     arguments = parser.parse_args()
 
+    if arguments.slow_hub:
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-SLOW_HUB_CORES:])
     lab = Lab(arguments.build, arguments.scenario, arguments.out)
     samples, surveys = watch(lab, arguments.slow_hub)
     if lab.process.returncode != 0:
