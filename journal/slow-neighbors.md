@@ -43,12 +43,14 @@ Waits at the hub show that the ordinary load can saturate it at any time. They r
 
 | The lab's cores | The hub carries while overloaded, packets a second |
 | --- | --- |
-| 16 or 32 | 7,000 to 9,100 in three runs, and 7,200 to 10,100 in four of 0.10.0 |
+| 16 or 32 | 5,700 to 10,500 in ten runs, and 7,200 to 10,100 in four of 0.10.0 |
 | 4 | 11,200 in the slowest of eight runs; all passed |
 
 Why fewer cores help is not known. Waking the neighbours' idle cores was 15% of the hub's time in one profile, too little to explain it.
 Letting a worker that is behind read for 10 ms and not 4 gained nothing in three alternating runs. Running the test with no other test's judge beside it did not help either.
 
 A share of a core gives no known margin, so the test became two. Real routers keep to four cores, with the same traffic, seed, share and limits. That alone was refused by an independent model-run check, since it drops the hub with little to spare.
-So `SlowHub` plays the same star and overload in virtual time, with a hub that reads exactly 1.5 times the ordinary traffic, and passes. Its hub reads evenly, and has no socket that overflows.
-Whether the second failure was the host's slowing or a fault of the router is therefore still open. It is a known issue with no test; the script shows it now and then with `SLOW_HUB_CORES` raised.
+So `SlowHub` plays the same star and overload in virtual time, with a hub that reads exactly 1.5 times the ordinary traffic. A second check refused its first model, which read evenly and had no socket to overflow.
+It now reads once in 96 ms, from a socket that holds 400 ms, by the real worker's rules, and passes. Its rates are a quarter of the scenario's, since the whole took 36 s.
+That one whole run lacked 1% in its last two seconds, but its record ended with them, while packets still waited for the hub's turn. The record now goes on for a second more.
+Whether the second failure in CI was the host's slowing or a fault of the router is still open, so it is a known issue with no test.

@@ -89,7 +89,8 @@ def figures(report: dict[str, Any], scenario: Path) -> dict[str, float]:
              in report["drops"].items() if reason != "not_traced"}
     # What was lost before it reached the hub's full socket was never offered to the hub.
     at_hub = drops.get("healthy_link", 0) / max(sum(drops.values()), 1)
-    return {"offered_pps": round(offered), "carried_pps": round(carried), "drops_at_hub": round(at_hub, 3),
+    return {"ordinary_pps": round(rate(report, "sent", 0, start)),
+            "offered_pps": round(offered), "carried_pps": round(carried), "drops_at_hub": round(at_hub, 3),
             "overload": round(1 + at_hub * (offered - carried) / max(carried, 1), 2),
             "false_link_downs": report["false_link_downs"], "false_cost_outs": report["false_cost_outs"]}
 
@@ -113,7 +114,8 @@ def main() -> int:
     found = figures(lab.report(), arguments.scenario) | {"largest_router_mib": round(mib, 2)}
     print(json.dumps(found))
     is_too_large = mib > MOST_MIB or overfull
-    return int(found["overload"] < LEAST_OVERLOAD or found["false_link_downs"] > 0 or is_too_large)
+    misses_premise = found["overload"] < LEAST_OVERLOAD or found["carried_pps"] < found["ordinary_pps"]
+    return int(misses_premise or found["false_link_downs"] > 0 or is_too_large)
 
 
 if __name__ == "__main__":

@@ -1,1 +1,1 @@
-plantain_tests(sim plantain_sim)
+plantain_tests(sim plantain_sim plantain_worker)

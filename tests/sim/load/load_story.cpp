@@ -11,6 +11,7 @@
 #include "core/wire/load_report.hpp"
 #include "core/wire/overrun_report.hpp"
 #include "lab/sim/network.hpp"
+#include "sim/load/bursty_reader.hpp"
 #include "sim/load/slow_reader.hpp"
 
 namespace plantain::sim {
@@ -62,6 +63,8 @@ class Player {
                  {[this](RouterSettings& settings) { configure(settings); },
                   [this](RouterIndex /*router*/, ByteView packet) { return receive(packet); },
                   [this](RouterIndex router, std::vector<Datagram>& arrived, Forwarder& forwarder) {
+                    if (const auto bursty = bursty_readers_.find(router); bursty != bursty_readers_.end())
+                      return bursty->second.read(arrived, forwarder, network_.now());
                     return readers_[router].read(arrived, forwarder, network_.now());
                   }}),
         senders_(story.demands.size()),
@@ -146,7 +149,10 @@ class Player {
     network_.play(
         {.kind = drain.is_drained ? EventKind::kDrain : EventKind::kUndrain, .router = drain.router});
   }
-  void take(const LoadStory::Starve& starve) { readers_[starve.router].set_rate(starve.mbps); }
+  void take(const LoadStory::Starve& starve) {
+    if (starve.between_turns == 0s) return readers_[starve.router].set_rate(starve.mbps);
+    bursty_readers_.try_emplace(starve.router, starve.mbps, starve.between_turns, starve.socket_bytes);
+  }
   void take(const LoadStory::Restart& restart) {
     network_.play({.kind = EventKind::kRestart, .router = restart.router, .disk = Disk::kEmpty});
   }
@@ -232,6 +238,7 @@ class Player {
   std::uint8_t tables_ = 0;
   Scenario scenario_;
   std::vector<SlowReader> readers_;
+  std::map<RouterIndex, BurstyReader> bursty_readers_;
   Network network_;
   Agenda senders_;
   std::vector<Duration> gaps_;

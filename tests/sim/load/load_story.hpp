@@ -57,6 +57,9 @@ struct LoadStory {
   struct Starve {
     RouterIndex router = 0;
     double mbps = 0;
+    // If set, it reads only so often, from a socket of this size, for the rest of the story.
+    Duration between_turns{};
+    std::size_t socket_bytes = 0;
   };
   struct Restart {
     RouterIndex router = 0;

@@ -9,7 +9,10 @@ namespace {
 
 constexpr RouterIndex kSources = 16;
 constexpr RouterIndex kSinks = 4;
-constexpr double kOrdinaryMbps = 3;
+constexpr double kOrdinaryMbps = 0.75;  // A quarter of the scenario's, and so are the hub and its socket.
+constexpr double kOrdinaryWireMbps = kSources * kOrdinaryMbps * kWireFactor;
+// The real hub's overflows once 400 ms of the ordinary traffic wait in it.
+constexpr auto kSocketBytes = static_cast<std::size_t>(0.4 * kOrdinaryWireMbps * 1e6 / 8);
 
 // `room` is what the hub can read, as a multiple of the ordinary traffic.
 LoadStory overloaded_hub(double room) {
@@ -19,7 +22,7 @@ LoadStory overloaded_hub(double room) {
     story.links.push_back({spoke, 0, 10'000, false, 10, 100us});
   for (RouterIndex source = 0; source < kSources; ++source)
     story.demands.push_back({1 + source, {1 + kSources + source % kSinks}});
-  story.steps.push_back({0s, LoadStory::Starve{0, room * kSources * kOrdinaryMbps * kWireFactor}});
+  story.steps.push_back({0s, LoadStory::Starve{0, room * kOrdinaryWireMbps, 96ms, kSocketBytes}});
   for (const auto& [at, factor] : {std::pair(0s, 1), {3s, 50}, {7s, 1}}) {
     for (std::size_t demand = 0; demand < kSources; ++demand)
       story.steps.push_back({at, LoadStory::Offer{demand, factor * kOrdinaryMbps}});
@@ -37,7 +40,7 @@ double delivered_share(const std::vector<StoryRecord::Bin>& bins, Duration from,
 }
 
 TEST(SlowHub, ThatHasHalfAsMuchAgainAsItNeedsRecoversWithinTwoSecondsOfAnOverload) {
-  const StoryRecord record = record_of(overloaded_hub(1.5), 4s);
+  const StoryRecord record = record_of(overloaded_hub(1.5), 5s);
   ASSERT_EQ(record.demands.size(), kSources);
   for (const std::vector<StoryRecord::Bin>& bins : record.demands) {
     EXPECT_GE(delivered_share(bins, 2s, 2700ms), 0.999);
