@@ -48,6 +48,7 @@ class BurstyReader {
     queue_.note_read(waited, socket_.size() > 1, now);
     if (waited > kLateWait) forwarder.note_overflow();
     if (queue_.is_behind()) forwarder.note_behind();
+    forwarder.set_standing_wait(queue_.standing_wait());
     if (queue_.is_hopeless(waited)) return forwarder.note_socket_drop();
     forwarder.receive(datagram.bytes, 0, waited);
   }

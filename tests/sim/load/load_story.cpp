@@ -200,6 +200,7 @@ class Player {
     costs_.resize(graph.costs.size(), kUnusable);
     for (EdgeIndex edge = 0; edge < costs_.size(); ++edge) {
       const Cost cost = graph.costs[edge];
+      record_.has_lost_a_link |= cost == kUnusable && costs_[edge] != kUnusable;
       if (cost >= kSuspectPenalty) continue;
       const Cost before = std::exchange(costs_[edge], cost);
       if (before == kUnusable || before == cost) continue;

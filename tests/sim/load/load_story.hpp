@@ -97,6 +97,7 @@ struct StoryRecord {
   std::vector<std::vector<Bin>> demands;
   std::vector<std::vector<double>> transfers;  // What each delivered, in Mbit/s by second.
   int cost_changes = 0;                        // That router 0 has installed, of links that stayed up.
+  bool has_lost_a_link = false;
 };
 // The log has the changes of status, and the costs, prices and losses that router 0 hears of.
 StoryRecord record_of(const LoadStory& story, Duration after_last_step, std::ostream* log = nullptr);
