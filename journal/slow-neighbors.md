@@ -51,8 +51,8 @@ Letting a worker that is behind read for 10 ms and not 4 gained nothing in three
 
 A share of a core gives no known margin, so the test became two. Real routers keep to four cores, with the same traffic, seed, share and limits. That alone was refused by an independent model-run check, since it drops the hub with little to spare.
 So `SlowHub` plays the same star and overload in virtual time, with a hub that reads exactly 1.5 times the ordinary traffic. A second check refused its first model, which read evenly and had no socket to overflow.
-It now reads once in 96 ms, from a socket that holds 400 ms, by the real worker's rules, and **fails**: about 1% is lost from 2 to 4 s after the overload. That is a strict expected failure and a known issue.
+It now reads once in 96 ms, from a socket that holds 400 ms, by the real worker's rules, and **fails**: a sound link leaves the hub's graph, and about 1% is lost from 2 to 4 s after the overload. That is a strict expected failure and a known issue.
 We first took that 1% for packets in flight at the record's end, which a longer record refuted. At a quarter of the rates it passes. It takes 36 s, which is not explained either.
 The cause is not traced, so it may be the model's or the router's, but it resembles the second failure in CI.
 
-No test now covers memory, or the real scheduler and socket, with so little margin, nor a wide host. The real test checks only that the overloaded hub carries the ordinary load.
+No test now covers memory, or the real scheduler and socket, with so little margin, nor a wide host. `SlowHub` enforces only 97%, and looks at the links every 100 ms. The four cores mend nothing. The real test checks only that the overloaded hub carries the ordinary load.
