@@ -54,3 +54,7 @@ Letting a worker that is behind read for 10 ms and not 4 gained nothing in three
 `SlowHub` plays the same star and overload in virtual time, with a hub that can read exactly 1.5 times the ordinary traffic. It passed while the hub read evenly, with no socket to overflow.
 With a turn every 96 ms, a socket of 400 ms and the worker's rules, a sound link leaves the hub's graph, and about 1% is lost from 2 to 4 s after the overload. We first took that for packets in flight at the record's end, which a longer record refuted. At a quarter of the rates recovery holds.
 The cause may be the model's: its hub goes on polling and timing out between turns, which a worker with no core does not, and it learns of drops after a batch and not before.
+
+Twenty minutes later the same host was twice as fast: on 16 cores the hub carried 20,100 a second late in the overload, and 0.10.0's 19,900. Of 32 alternating runs each, one of this release failed, before the overload, and none of 0.10.0.
+So the host's speed moves more than the release does, and may also explain the gain on four cores. Both releases send the hub the same messages at the ordinary load, nearly one for each packet.
+The next thing to try is that a sender gathers its packets for a neighbour that answers only ten times a second, as it does under a grant.
