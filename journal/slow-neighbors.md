@@ -57,4 +57,23 @@ The cause may be the model's: its hub goes on polling and timing out between tur
 
 Twenty minutes later the same host was twice as fast: on 16 cores the hub carried 20,100 a second late in the overload, and 0.10.0's 19,900. Of 32 alternating runs each, one of this release failed, before the overload, and none of 0.10.0.
 So the host's speed moves more than the release does, and may also explain the gain on four cores. Both releases send the hub the same messages at the ordinary load, nearly one for each packet.
-The next thing to try is that a sender gathers its packets for a neighbour that answers only ten times a second, as it does under a grant.
+
+## Counting the hub's messages
+
+The failure came at will once compilers kept the host's other 16 cores busy: 0.10.0 then failed five runs of five, and this release three of three. A capture of all that the hub was sent showed two causes, which no profile had.
+
+| What the hub was sent, in messages a second | Before | After |
+| --- | --- | --- |
+| Data at the ordinary 4,840 packets a second | 4,400 | 480 |
+| Data under a grant, of which it carried about 6,000 packets | 1,700 | |
+| Probes from one spoke whose link had been left | 4,160 | 0 |
+| Polls and reports | 780 | 620 |
+
+1. **A trickle costs more than an overload.** A grant lets packets go every 20 ms, so the hub caught up while it was overloaded. When the grant lapsed, the ordinary traffic came a packet at a time, and put it behind again.
+   A sender now gathers for an eighth of the lateness that its neighbour states. That needs no new signal, and costs nothing elsewhere. It counts from the last sending, so a lone packet does not wait. A paced link does not gather, since it could not make up for the wait.
+   With this alone the hub's waits fell from 400 ms to 70 ms at the ordinary load, but four runs of five still failed.
+2. **Probes were aimed at it.** They stopped while the sender was overloaded, and not while the neighbour was. One spoke's trains doubled the hub's messages for two seconds after the overload, and could only fail.
+   They now wait while the neighbour states lateness. The price is that a link which has been left stays out while its far end is late, unless loss elsewhere brings it back.
+
+With both, and the compilers still running, three of five runs failed where 0.10.0 failed all five, in turns. In those three the hub fell behind in its first second: it states its lateness only after about 400 ms, and meanwhile its neighbours poll it 2,000 to 5,000 times a second.
+On that host it could barely carry the ordinary load at all.

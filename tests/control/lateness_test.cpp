@@ -60,6 +60,12 @@ TEST_P(StatedLateness, CostsOutALongerOneButWithdrawsTheLinkOnlyOnceItIsOver) {
   EXPECT_LE(until(LinkStatus::kDown), 250ms);
 }
 
+TEST_P(StatedLateness, HasOnlyTheOtherEndGatherItsPackets) {
+  state(200ms);
+  EXPECT_EQ(net[1 - GetParam()].installed_ports->at(1).neighbor_lateness, 200ms);
+  EXPECT_EQ(net[GetParam()].installed_ports->at(1).neighbor_lateness, 0ms);
+}
+
 TEST_P(StatedLateness, HidesNoCutForTwoSeconds) {
   state(1h);
   net.lose = [](const Flight&) { return true; };

@@ -73,6 +73,10 @@ void DataLink::set_terms(const LinkTerms& terms) {
     monitor_.silence.postpone(context_.now + terms.silence.dead, Liveness::kSilent);
   if (std::exchange(session_, terms.session) != session_) keys_.use(*session_, context_.now);
   queues_.set_capacity(terms.capacity);
+  // What has gathered was counted as sent, and less lateness would not cover its wait.
+  if (terms.silence.lateness < lateness_ && queues_.is_neighbor_late() && !monitor_.is_quiet(context_.now))
+    monitor_.silence.excuse(context_.now);
+  queues_.set_neighbor_lateness(terms.neighbor_lateness);
   budget_.set_capacity(terms.capacity);
   monitor_.silence.set_limits(terms.silence);
   lateness_ = terms.silence.lateness;
@@ -506,10 +510,14 @@ Instant DataLink::transmit(bool closed_only) {
   const bool holds_back =
       monitor_.is_quiet(now) && (is_avoided_ || monitor_.loss().has_lost ||
                                  now >= monitor_.silence.suspect_at() || !queues_.waits_for_capacity());
-  const Instant next = holds_back ? kNever : queues_.drain(closed_only, send);
+  const std::optional<Instant> gathers_until =
+      holds_back || closed_only ? std::nullopt : queues_.gathers_until();
+  // The wait comes out of the lateness, so a failure is found no later for it.
+  if (gathers_until) monitor_.silence.note_sent(now);
+  const Instant next = holds_back || gathers_until ? kNever : queues_.drain(closed_only, send);
   if (next != kNever) context_.last_paced = now;
   queues_.guard(now >= monitor_.silence.suspect_at(), overload_.is_swamped(context_.now));
-  return next;
+  return gathers_until.value_or(next);
 }
 
 // The arrival of a sample is noted at once, so any other that is resolved was given up or taken back.
@@ -648,9 +656,9 @@ TrafficClass DataLink::class_of_probes() const {
 // Rule B6. It passes the pace, which is what is in question, and counts as no load.
 Instant DataLink::probe() {
   const Instant now = context_.now;
-  if (own_lane_.index != 0 || probe_.due() == kNever || monitor_.is_quiet(now) ||
-      now < context_.overloaded_until)
-    return kNever;
+  if (own_lane_.index != 0 || probe_.due() == kNever || monitor_.is_quiet(now)) return kNever;
+  // An end that is short of CPU would fail the train, and read it in place of customers' packets.
+  if (now < context_.overloaded_until || queues_.is_neighbor_late()) return kNever;
   Lane& lane = *lanes_[0];
   for (int count = 0; count < kMostProbesAtOnce && probe_.due() <= now; ++count) {
     LinkReport report;

@@ -753,7 +753,8 @@ LinkTerms Adjacency::terms() const {
           .can_send = status() >= LinkStatus::kUp,
           .capacity = settings().capacity_mbps > 0 ? settings().capacity_mbps * 1e6 / 8 : kUnpaced,
           .silence = {timers.suspect, timers.dead, lateness()},
-          .probe = standing_.advice().probe};
+          .probe = standing_.advice().probe,
+          .neighbor_lateness = session_ ? lateness_of(session_->neighbor.lateness) : 0ns};
 }
 
 std::optional<AdvertLink> Adjacency::advertised() const {

@@ -36,6 +36,7 @@ struct LinkTerms {
   double capacity = kUnpaced;                  // In bytes a second.
   SilenceLimits silence;
   ProbeOrder probe;
+  Duration neighbor_lateness{};  // As it has stated, for want of CPU.
 };
 
 using PortTable = std::vector<LinkTerms>;  // By port number, up to the highest in use.

@@ -14,6 +14,9 @@ constexpr Duration kLongestWaitWithRoom = 950ms;
 // that the link would seem silent.
 constexpr Duration kLongestWaitWithoutRoom = 750ms;
 constexpr std::size_t kMostDatagramsKept = 1 << 17;
+// Packets wait for a late neighbour anyway, and this adds little to that.
+constexpr int kSendingsWithinLateness = 8;
+constexpr Duration kLongestGathering = 50ms;
 
 }  // namespace
 
@@ -35,6 +38,10 @@ ClassQueue& LinkQueues::make(TrafficClass traffic_class) {
                              traffic_class,
                              Pacer(shared_->class_free_at[raw(traffic_class)])});
   return *queue;
+}
+
+void LinkQueues::set_neighbor_lateness(Duration lateness) {
+  between_sendings_ = std::min(lateness / kSendingsWithinLateness, kLongestGathering);
 }
 
 void LinkQueues::limit_datagram_size(std::size_t size) {
@@ -109,11 +116,26 @@ ClassQueue* LinkQueues::next_in_turn(bool closed_only) {
   return next;
 }
 
+// Rule L9. A message costs the neighbour about as much for one packet as for ten, so one that is short of CPU
+// can read runs of packets where it would fall behind a trickle. A pace could not make up for the wait.
+std::optional<Instant> LinkQueues::gathers_until() const {
+  const Instant until = last_sent_ + between_sendings_;
+  if (context_.now >= until || std::min(capacity_, rates_->pace()) != kUnpaced) return std::nullopt;
+  bool has_work = false;
+  bool is_urgent = false;
+  for_each([&](ClassQueue& queue) {
+    if (!queue.stream.has_work(false)) return;
+    has_work = true;
+    is_urgent |= queue.traffic_class == TrafficClass::kExpedited || queue.own_pace != kUnpaced;
+  });
+  return has_work && !is_urgent ? std::optional(until) : std::nullopt;
+}
+
 Instant LinkQueues::drain(bool closed_only, Send send) {
   bool has_work = false;
   for_each([&](ClassQueue& queue) { has_work |= queue.stream.has_work(closed_only); });
   if (!has_work) return kNever;
-  const Instant now = context_.now;
+  const Instant now = last_sent_ = context_.now;
   const LinkRates::Paces paces = rates_->paces();
   const double line_rate = std::min(pace_for(capacity_), paces.link);
   const bool is_paced = line_rate != kUnpaced;

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 
 #include "core/link/queue/light_flows.hpp"
 #include "core/link/queue/link_backlog.hpp"
@@ -45,6 +46,8 @@ class LinkQueues {
   LinkQueues(LinkContext& context, const LinkSession& session, unsigned lane_index);
 
   void set_capacity(double capacity) { capacity_ = capacity; }
+  void set_neighbor_lateness(Duration lateness);
+  bool is_neighbor_late() const { return between_sendings_ > 0ns; }
   void limit_datagram_size(std::size_t size);
   // Once every kReviewInterval. `rate` is the most that the link is taken to carry, whatever its pace.
   void review(double rate, std::uint64_t repairs_so_far);
@@ -66,6 +69,8 @@ class LinkQueues {
     }
   }
 
+  // Until when what waits should gather for a late neighbour, if it should.
+  std::optional<Instant> gathers_until() const;
   // Calls `send` with each queue whose turn it is, while the pace allows. Returns when to call again, if
   // ever.
   Instant drain(bool closed_only, Send send);
@@ -95,6 +100,8 @@ class LinkQueues {
   std::uint64_t repairs_ = 0;
   bool has_room_ = false;       // At its capacity.
   bool is_in_backlog_ = false;  // It knows of something that waits here.
+  Duration between_sendings_{};
+  Instant last_sent_{};
 
   double capacity_ = kUnpaced;
   double known_rate_ = kUnpaced;  // At the last review.
