@@ -29,6 +29,11 @@ print(socket.recv_fds(client, 1, 8)[1])
 """
 
 
+def restarts_within_a_second(test):
+    """Packets wait no longer, and beside other tests' namespaces and files a start can take two."""
+    return pytest.mark.big(pytest.mark.usefixtures("calm_host")(test))
+
+
 def keeper_of(router):
     def find():
         pid = router.process.pid
@@ -102,6 +107,7 @@ def send_during(action, send):
 
 @pytest.mark.root
 @pytest.mark.parametrize("workers", [1, 2])
+@restarts_within_a_second
 def test_a_single_homed_edges_planned_restart_loses_nothing(network, workers):
     line = Line(network, workers)
     index = line.device_index()
@@ -127,6 +133,7 @@ def test_a_single_homed_edges_planned_restart_loses_nothing(network, workers):
 
 
 @pytest.mark.root
+@restarts_within_a_second
 def test_what_customers_send_after_a_crash_waits_in_the_device(network):
     line = Line(network)
     (near, far, ends), _ = line.ways()
@@ -203,6 +210,7 @@ def test_without_capture_only_a_ready_made_device_stays_open(network, is_ready_m
         os.kill(keeper, signal.SIGCONT)
 
 
+@restarts_within_a_second
 def test_packets_that_are_on_long_links_at_the_goodbye_are_not_lost(network):
     edge, transit, far = (network.add(name) for name in "amb")
     Wire(edge, transit, delay=0.04)
@@ -245,6 +253,7 @@ def test_a_returned_packet_is_known_though_the_keeper_was_killed_too(network):
     expect_owed(copies_after(network, restart) == 1, True, known=False)
 
 
+@restarts_within_a_second
 def test_a_keeper_that_is_killed_is_replaced(network):
     a, border = network.build("ab")
     border.config["prefixes"].append("0.0.0.0/0")
@@ -258,6 +267,7 @@ def test_a_keeper_that_is_killed_is_replaced(network):
 
 
 @pytest.mark.root
+@restarts_within_a_second
 def test_a_keeper_serves_no_other_user(network):
     a, border = network.build("ab")
     border.config["prefixes"].append("0.0.0.0/0")

@@ -39,6 +39,8 @@ def test_flows_spread_from_area_to_area_once_all_borders_are_boxes(make_network,
         return " ".join((network.show(SECOND, "igp") or {}).get("unusable", []))
     wait_for(lambda: tunnels(network) == [(3, "e0", "up"), (4, "e1", "up")], "the first area to be joined")
     wait_for(lambda: "border 10.0.0.8 is" in complaints() and "10.0.0.7" not in complaints(), "the advice")
+    # If the stock border was the last to join the area, a tunnel to the other was made and is now leaving.
+    wait_for(lambda: not network.show(SECOND, "igp")["tunnels"], "the second area to have no tunnel")
     wait_for(lambda: delivers(network), "the IGP to carry it")
     assert not is_carried(network) and not is_carried(network, SECOND, FIRST)
 
