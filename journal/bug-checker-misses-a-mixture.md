@@ -32,3 +32,9 @@ One of the 32, seed 66114523, also used a failed link, and is not mended. A rout
 and with no other way sent on the link until the session timed out, 2.5 s after the order to stop.
 
 **Wrong guess.** That the four quick restarts, with old and empty disks, had muddled the order of r7's advertisements in the checker.
+
+## A search that gave up
+
+A run of `peak-80.toml` on a slow host began with 355 false alarms, and was not judged: the search for one hop's mixture gave up after 2,000 tries. Given more, it found one at the 6,200th.
+Depth first, a wrong turn near the source costs a whole subtree. The search now tries routes with no less promising link first, then with one, three and so on, and settles that run within the 2,000.
+Hops that no mixture allows gain nothing, since all must be tried. Of the hops of 1,500 drawn sources on Corvel with 30 to 80% of its links in doubt, 27 stayed unsettled before and 29 after. The limit is now 50,000.

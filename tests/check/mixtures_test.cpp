@@ -135,6 +135,24 @@ TEST(Mixtures, AFewTriesSettleEachHopOnALadderOfUncertainLinks) {
   }
 }
 
+// As after a burst of false alarms. Depth first, a wrong turn near the source takes all the tries.
+TEST(Mixtures, AWrongFirstTurnIsGivenUpThoughMostOfABackbonesLinksAreInDoubt) {
+  const Topology topology = load_topology(PLANTAIN_SOURCE_DIR "/topologies/corvel.json");
+  Random random(681);
+  CostRanges costs;
+  for (const TopologyLink& link : topology.links()) {
+    const bool is_in_doubt = random.chance(0.6);
+    costs.push_back({CostRange{link.cost_ab, is_in_doubt ? kFar : link.cost_ab},
+                     CostRange{link.cost_ba, is_in_doubt ? kFar : link.cost_ba}});
+  }
+  const RouterIndex destination = random.below(topology.routers().size());
+  const RouterIndex source = random.below(topology.routers().size());
+  for (const LinkIndex link : topology.links_of(source)) {
+    const LinkEnd hop = end_at(topology, link, source);
+    EXPECT_TRUE(begins_a_default_route(topology, costs, hop, destination, 2000).has_value()) << link;
+  }
+}
+
 // Real routers sent packets by these ways, 0.9 s after p52-c1 had crashed and 0.3 s after the cut.
 TEST(Mixtures, RoutersMayTryEachLinkOfADestinationThatHasJustCrashed) {
   const Topology topology = load_topology(PLANTAIN_SOURCE_DIR "/topologies/corvel.json");

@@ -10,7 +10,7 @@ struct CheckOptions {
   unsigned threads = 0;           // 0: one for each core. 1: starts no thread.
   std::size_t max_offences = 20;  // Described for each promise; all are counted.
   bool collect_paths = false;     // For the HTML page's map.
-  int max_mixtures = 2000;        // Of costs, tried for one hop of a downgraded packet.
+  int max_mixtures = 50'000;      // Of costs, tried for one hop of a downgraded packet.
 };
 
 Report check(const Run& run, const CheckOptions& options = {});

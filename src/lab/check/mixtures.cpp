@@ -36,20 +36,29 @@ class Search {
     }
   }
 
+  // Limited discrepancy search: routes that take few less promising links come first, or a wrong turn near
+  // the source would take all the tries.
+  std::optional<bool> begins_with(LinkEnd hop) {
+    for (int discrepancies = 0;; discrepancies = 2 * discrepancies + 1) {
+      was_limited_ = false;
+      const bool found = leads_on_by(hop, 0, discrepancies);
+      if (mixtures_left_ < 0) return std::nullopt;
+      if (found || !was_limited_) return found;
+    }
+  }
+
+ private:
   // `so_far` is the cost up to that end.
-  bool leads_on_by(LinkEnd end, std::uint64_t so_far) {
+  bool leads_on_by(LinkEnd end, std::uint64_t so_far, int discrepancies) {
     if (--mixtures_left_ < 0) return true;
     CostRange& range = costs_[end.link][end.side];
     const std::uint64_t highest = std::exchange(range.highest, range.lowest);
-    const bool found = leads_on_from(router_at(topology_, end.far()), so_far + range.lowest);
+    const bool found = leads_on_from(router_at(topology_, end.far()), so_far + range.lowest, discrepancies);
     range.highest = highest;
     return found;
   }
 
-  bool gave_up() const { return mixtures_left_ < 0; }
-
- private:
-  bool leads_on_from(RouterIndex start, std::uint64_t cost) {
+  bool leads_on_from(RouterIndex start, std::uint64_t cost, int discrepancies) {
     const std::vector<std::uint64_t> best =
         distances_from(topology_, source_, [&](LinkEnd end) { return costs_[end.link][end.side].highest; });
     const auto can_win = [&](RouterIndex router, std::uint64_t so_far) {
@@ -81,8 +90,15 @@ class Search {
       return best[router_at(topology_, end)] + costs_[end.link][end.side].lowest +
              least_[router_at(topology_, end.far())];
     });
-    return std::ranges::any_of(
-        uncertain, [&](LinkEnd end) { return leads_on_by(end, best[router_at(topology_, end)]); });
+    for (std::size_t rank = 0; rank < uncertain.size(); ++rank) {
+      if (rank > 0 && discrepancies == 0) {
+        was_limited_ = true;
+        break;
+      }
+      const LinkEnd end = uncertain[rank];
+      if (leads_on_by(end, best[router_at(topology_, end)], discrepancies - (rank > 0 ? 1 : 0))) return true;
+    }
+    return false;
   }
 
   const Topology& topology_;
@@ -91,6 +107,7 @@ class Search {
   RouterIndex destination_;
   std::vector<std::uint64_t> least_;  // To the destination, without passing the source again.
   int mixtures_left_;
+  bool was_limited_ = false;  // The last round left routes untried.
 };
 
 }  // namespace
@@ -120,9 +137,7 @@ bool may_share_a_bundle(const Topology& topology, const CostRanges& costs, LinkE
 
 std::optional<bool> begins_a_default_route(const Topology& topology, CostRanges costs, LinkEnd hop,
                                            RouterIndex destination, int max_mixtures) {
-  Search search(topology, std::move(costs), hop, destination, max_mixtures);
-  const bool found = search.leads_on_by(hop, 0);
-  return search.gave_up() ? std::nullopt : std::optional(found);
+  return Search(topology, std::move(costs), hop, destination, max_mixtures).begins_with(hop);
 }
 
 }  // namespace plantain
