@@ -38,7 +38,7 @@ Wake-ups for each router when Corvel's largest hub crashes, simulated with no tr
 A hub keeps the short slice, since on a core that its own worker fills, each hop of a flood would wait for that worker's slice.
 
 With all of this release's changes, in three runs that alternated with 0.10.0's, 30 crashes took 56 / 203 ms (median / p99) against 160 / 399, and a router's change 0.84 s of CPU against 1.31.
-The goals were 30 / 80 and 0.5. Changes of links gained nothing. [The benchmarks](../docs/benchmarks.md#outages) have the table.
+The goals were 30 / 80 and 0.5. Changes of links gained nothing. [The benchmarks](../docs/reference/benchmarks.md#outages) have the table.
 
 ## Choices
 

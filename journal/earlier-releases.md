@@ -14,7 +14,7 @@ This release mends faults, and adds no feature. It works beside 0.8.0 and 0.9.0,
 - In a folder of 0.9.0 whose routers' key files differ from `network.keys` by more than a step of a roll, that run may be refused. Give `key_file` in the inventory. If a key was ever withdrawn there, search `*.toml.keys` for it.
 - Before rolling back to 0.8.0, which does not read `fallback.toml`: if a trial is running or `reload_undone` is 1, mend the files and reload (or `confirm`). Also remove `neighbor_id` and every other newer setting, and reload, so that `[capture]`'s rules go.
 - During a trial, a script's `reload --dry-run` needs `--confirm N`.
-- Take the new lines of docs/bgp.md. Both: `keep_addr_on_down` for the device, `tcp_thin_linear_timeouts`, the nftables table `backstop`, and a keepalive of 1 s for iBGP. BIRD: `with_cost`, the `unreachable` route for the loopbacks, and `connect retry time 2` and `error wait time 1, 1` for iBGP. FRR: the `nht` lines with their route maps and black holes, the rule for the loopbacks, `coalesce-time 0` and `zebra route-map delay-timer 0`.
+- Take the new lines of docs/guide/bgp.md. Both: `keep_addr_on_down` for the device, `tcp_thin_linear_timeouts`, the nftables table `backstop`, and a keepalive of 1 s for iBGP. BIRD: `with_cost`, the `unreachable` route for the loopbacks, and `connect retry time 2` and `error wait time 1, 1` for iBGP. FRR: the `nht` lines with their route maps and black holes, the rule for the loopbacks, `coalesce-time 0` and `zebra route-map delay-timer 0`.
 - A router with `install_table`, or with `[igp]` and a device, starts a second process, `plantain-watch`, from its own program. A sandbox of your own must allow that.
 - A stopped border's host now refuses the backbone's packets. To retire a border for good, flush table 1120500000 plus its `id`.
 - With `[capture]` and `install_table = 254`, another router's default route is no longer installed. A host that used it for uncaptured traffic needs its own.
@@ -158,7 +158,7 @@ This release mends faults, and adds no feature. It works beside 0.8.0 and 0.9.0,
 
 ### What the fixes cost
 
-[Benchmarks](../docs/benchmarks.md#what-0100s-fixes-cost) sets forwarding beside 0.9.0's.
+[Benchmarks](../docs/reference/benchmarks.md#what-0100s-fixes-cost) sets forwarding beside 0.9.0's.
 
 - Idle workers no longer help a busy one. In four alternating runs, `four-workers-imix` fell from 434,000 to 188,000 packets a second, and sixteen TCP streams from 7.5 to 6.5 Gbit/s.
 - With `[igp]`, flows no longer share datagrams: 8 to 16% less TCP, and 25 to 47% more CPU for small packets, in three runs of a test build.
@@ -184,7 +184,7 @@ Routers of 0.8.0 and 0.9.0 work together, so upgrade them one at a time. Configu
 
 ### Upgrade steps
 
-- `access.mtu_bytes` allows [packets of up to 9,216 bytes](../docs/jumbo-packets.md) over any underlay, once no router runs 0.8.0. Remove the setting before going back to 0.8.0.
+- `access.mtu_bytes` allows [packets of up to 9,216 bytes](../docs/guide/jumbo-packets.md) over any underlay, once no router runs 0.8.0. Remove the setting before going back to 0.8.0.
 - Bring every router to 0.8.0 first.
 - The links of a router with a TUN device now carry the firewall mark `0x20`. Check that no rule on its host gives that another meaning.
 - Routes into the device in the main table still work. To be safe from tunnels that fall back on them, add `[capture]`, reload, and then remove them.
@@ -195,7 +195,7 @@ Routers of 0.8.0 and 0.9.0 work together, so upgrade them one at a time. Configu
 
 ### Stock routers
 
-- With `[igp]`, a few boxes work [among unchanged OSPFv2 or IS-IS routers](../docs/stock-routers.md). They find each other through FRR, and leave to the IGP whatever they cannot carry. `show igp` and `plan --igp` are new.
+- With `[igp]`, a few boxes work [among unchanged OSPFv2 or IS-IS routers](../docs/guide/stock-routers.md). They find each other through FRR, and leave to the IGP whatever they cannot carry. `show igp` and `plan --igp` are new.
 
 ### Failures
 
@@ -220,7 +220,7 @@ Routers of 0.8.0 and 0.9.0 work together, so upgrade them one at a time. Configu
 - Legacy routers leave a link whose underlay limits only the default class, by over a fifth. A link that was left for a limited class is probed, where there is room for that, and not tried again with its traffic.
 - A flood that crowds out beats no longer ends a session between two routers of 0.9.0.
 - A lossy link is used again while its way round loses more than it would.
-- A full link is [seldom](../docs/benchmarks.md#verdicts-on-full-links) taken for silent or lossy. One that also loses at random is graded, and so is one that duplicates, or whose far end's socket overflows.
+- A full link is [seldom](../docs/reference/benchmarks.md#verdicts-on-full-links) taken for silent or lossy. One that also loses at random is graded, and so is one that duplicates, or whose far end's socket overflows.
 - A link that drops ECN-capable datagrams, or marks falsely, carries on without ECN and counts `ecn_failures` or `marks_ignored`. An underlay's ECT(1) reaches the customer.
 - `show neighbors --json` gives the `reason` for each link's health. A link that has relapsed into loss waits as `held_down`, and returns at once if it is needed.
 - Between two routers of 0.9.0 a repair's tag has its own nonce. Tools that verify tags in captures must try both.
@@ -228,13 +228,13 @@ Routers of 0.8.0 and 0.9.0 work together, so upgrade them one at a time. Configu
 
 ### Forwarding
 
-- Edges carry [more TCP and UDP on each core](../docs/benchmarks.md#customer-to-customer). A busy egress joins UDP as well as TCP when it writes to the TUN device, so the host's packet counters and captures show fewer, longer packets.
+- Edges carry [more TCP and UDP on each core](../docs/reference/benchmarks.md#customer-to-customer). A busy egress joins UDP as well as TCP when it writes to the TUN device, so the host's packet counters and captures show fewer, longer packets.
 - TCP no longer fills a busy router with tens of milliseconds of queue. The router marks or drops a few of its packets, and counts them as `signalled`.
 - Idle workers help with the deliveries of one busy link, whatever the neighbour runs.
 
 ### Shared risk
 
-- A port takes `risk_groups`, `tags` and a `description`, and a map's link the first two. A pair's paths keep out of each other's [groups](../docs/risk-groups.md), and `show paths` names those that they must share.
+- A port takes `risk_groups`, `tags` and a `description`, and a map's link the first two. A pair's paths keep out of each other's [groups](../docs/guide/risk-groups.md), and `show paths` names those that they must share.
 - When a link fails, the others of its groups are polled at once.
 - `plan` names the pairs that one group would cut off, and a scenario can cut a group.
 
@@ -249,22 +249,22 @@ Routers of 0.8.0 and 0.9.0 work together, so upgrade them one at a time. Configu
 
 ### BGP
 
-- [Routers work beside BIRD or FRR](../docs/bgp.md). `install_table` shows BGP the backbone's prefixes and costs, and `follow_table` sends packets to the exits that it chose, with no route flooded. Use it in place of `advertise_table` for the Internet's routes. Transit routers may run 0.8.0.
+- [Routers work beside BIRD or FRR](../docs/guide/bgp.md). `install_table` shows BGP the backbone's prefixes and costs, and `follow_table` sends packets to the exits that it chose, with no route flooded. Use it in place of `advertise_table` for the Internet's routes. Transit routers may run 0.8.0.
 - `source_check = "off"` admits any source at a border. `show exits` lists BGP's next hops.
 
 ### Policy
 
-- A [`[[class]]`](../docs/policy.md) keeps the packets with certain DSCPs on the shortest or the fastest path, or off tagged links. `show classes` says where that is not possible, and `show flow` takes `--dscp`.
-- A port with `encrypt = true` [hides all that its link carries](../docs/encryption.md), under keys that are renewed every two minutes. Both ends must run 0.9.0, or the link stays down.
-- A port's `key_ids` gives its link [keys of its own](../docs/link-keys.md), so that a stolen router is shut out by its neighbours alone. `config generate --link-keys` makes them, and `--roll-keys` rolls them.
-- With `neighbor = "any"`, the far end of a link may be [behind a NAT](../docs/nat.md), or change its address.
+- A [`[[class]]`](../docs/guide/policy.md) keeps the packets with certain DSCPs on the shortest or the fastest path, or off tagged links. `show classes` says where that is not possible, and `show flow` takes `--dscp`.
+- A port with `encrypt = true` [hides all that its link carries](../docs/guide/encryption.md), under keys that are renewed every two minutes. Both ends must run 0.9.0, or the link stays down.
+- A port's `key_ids` gives its link [keys of its own](../docs/guide/link-keys.md), so that a stolen router is shut out by its neighbours alone. `config generate --link-keys` makes them, and `--roll-keys` rolls them.
+- With `neighbor = "any"`, the far end of a link may be [behind a NAT](../docs/guide/nat.md), or change its address.
 - A port with `standby = true` carries traffic only while no other way works. It takes effect once all routers run 0.9.0.
 
 ### Hosts
 
 - A port with `neighbor_id` opens a session only with that router.
 - A full queue drops whole datagrams, not single fragments, and an egress keeps the pieces of broken ones from filling its hosts' reassembly memory.
-- `[capture]` has the router lead circuits' and the host's own traffic into its device by rule, so that a link's tunnel does not fall into the network itself, unless it ends at a captured address or routes are installed in the main table. `config generate` writes it. [The host](../docs/hosts.md) also has a source filter for each circuit.
+- `[capture]` has the router lead circuits' and the host's own traffic into its device by rule, so that a link's tunnel does not fall into the network itself, unless it ends at a captured address or routes are installed in the main table. `config generate` writes it. [The host](../docs/guide/hosts.md) also has a source filter for each circuit.
 - A router runs on x86-64 CPUs without AES-NI or PCLMULQDQ, by a slower routine. It now needs OpenSSL's `libcrypto` there too.
 - A link that silently drops segmented sends is found, and sent smaller ones or none. `udp_gso = false` turns them off.
 - `advertise_table` agrees with Linux on IPv6 routes that select by source, stacked and dormant circuits, and IPv6 that is turned off. Unrelated addresses and interfaces no longer have the table read again.
@@ -273,13 +273,13 @@ Routers of 0.8.0 and 0.9.0 work together, so upgrade them one at a time. Configu
 
 ### Operations
 
-- [`show events`](../docs/incidents.md) tells at any router what has changed anywhere, and why. `show drops` gives its losses with sampled packets, and `show links` every link with its load.
+- [`show events`](../docs/guide/incidents.md) tells at any router what has changed anywhere, and why. `show drops` gives its losses with sampled packets, and `show links` every link with its load.
 - Logs tell of drops and partitions, and end lines about links with the neighbour's name and the port's description. The metric `link_info` has both.
-- `reload --dry-run` says what would change and which links would go down. `reload --confirm SECONDS` [undoes a change](../docs/operations.md#trying-a-change) unless `confirm` follows. `show config` gives what is in force.
+- `reload --dry-run` says what would change and which links would go down. `reload --confirm SECONDS` [undoes a change](../docs/guide/operations.md#trying-a-change) unless `confirm` follows. `show config` gives what is in force.
 - The systemd unit restarts a router that hangs for 20 s.
 - An inventory takes every setting of a router or a port, and `[defaults]` for all.
-- `plan` takes a running network's `show links` and `show demands`. [`--loads`, `--without` and `--each-failure`](../docs/what-if.md) give each link's load and the loss in Mbit/s.
-- [`plantain map`](../docs/monitoring.md) serves a live page of the network. There is a Grafana dashboard, and the alerts name routers and links.
+- `plan` takes a running network's `show links` and `show demands`. [`--loads`, `--without` and `--each-failure`](../docs/guide/what-if.md) give each link's load and the loss in Mbit/s.
+- [`plantain map`](../docs/guide/monitoring.md) serves a live page of the network. There is a Grafana dashboard, and the alerts name routers and links.
 
 ### Tools
 

@@ -4,7 +4,7 @@
 
 With a core at each edge, 0.8.0 carried half of what the kernel's share would allow. Its egress spent half its time in our own code, and wrote each UDP packet singly.
 The targets were 1.3 times for TCP, 1.15 with a card's segmentation, 1.8 with jumbo packets, 2 for bursts of UDP, 1.1 for small packets, and 2 for one link into four workers.
-[The results](../docs/benchmarks.md#customer-to-customer) meet those for UDP. TCP falls just short, at 1.26 to 1.29 and 1.13, and jumbo packets and TCP into four workers well short.
+[The results](../docs/reference/benchmarks.md#customer-to-customer) meet those for UDP. TCP falls just short, at 1.26 to 1.29 and 1.13, and jumbo packets and TCP into four workers well short.
 
 ## What each change gave
 

@@ -38,7 +38,7 @@ The aim was at most 10%. Between edges the cost is lost in the noise. In transit
 A library with wider AES instructions for that processor is the next thing to try. Without this work, and without pulses, a plain link took 243, 253, 240 and 253 ns.
 
 With both edges and iperf3's sixteen streams sharing three cores, before the edges were made faster, four turns gave 3.4, 3.5, 3.8 and 4.8 Gbit/s plain, 3.1, 3.0, 3.9 and 3.0 encrypted, and 1.5 to 1.6 for wireguard-go.
-Repeated afterwards beside a dozen compilers, they gave 1.4 to 2.2, 1.3 to 2.9 and 0.9 to 1.2. [The benchmarks](../docs/benchmarks.md#customer-to-customer) compare them with a core for each edge.
+Repeated afterwards beside a dozen compilers, they gave 1.4 to 2.2, 1.3 to 2.9 and 0.9 to 1.2. [The benchmarks](../docs/reference/benchmarks.md#customer-to-customer) compare them with a core for each edge.
 
 ## Checks
 

@@ -68,7 +68,7 @@ the default route in a stable network. The router now forgets a move within 2.4 
 
 A false alarm in the middle of a legacy stretch still moves the route to the stretch's end, and the stamped packets then in it are the third kind. A legacy
 router cannot tell them from packets on a new path that counts on the new route. Keeping the old route for all would need sources to wait before using any new
-path, after every real cut too. So about a seventh of the loss remains, and [the promise](../docs/promises.md) says that a stall long enough to raise an alarm counts as a change.
+path, after every real cut too. So about a seventh of the loss remains, and [the promise](../docs/reference/promises.md) says that a stall long enough to raise an alarm counts as a change.
 The 4,200-router run was not repeated.
 
 A route takes 12 bytes, not 8. A worker that holds packets wakes every millisecond, for at most 100 ms after the last, and touches up to 256 KiB. On a ring

@@ -34,7 +34,7 @@ Zen 3, one worker, medians and ranges of three alternating runs. "Before" has th
 | IMIX in transit, millions | 2.24 (2.10-2.46) | 2.42 (2.38-2.42) | 2.26 (2.00-2.26) |
 
 So frames gain 12% and 19%, where 30% and 20% were wanted. Nine later and noisier runs gave frames alone 25%: 6.8 (4.9-8.0) against 5.4 (4.4-7.9). The figure for transit still had the stall that is among the wrong guesses below.
-[The benchmarks](../docs/benchmarks.md#customer-to-customer) have them together with [the shorter queue](standing-queue.md#a-shorter-queue).
+[The benchmarks](../docs/reference/benchmarks.md#customer-to-customer) have them together with [the shorter queue](standing-queue.md#a-shorter-queue).
 
 ## The roofline
 

@@ -313,7 +313,7 @@ For each of the 12, the default route from there to its egress was clear. Rule T
 | `rehearse.py --stalls 60 --seed 301 --routers 36 --waves 6` | 3 of 482,873 | 0 of 485,690 |
 
 These are single runs, and the machines' stalls fall differently each time, so they do not prove a cure. The three packets in the second row were of another kind: the router that they
-were addressed to was not in their trail. [Such losses remain](false-alarms.md), and [the promise](../docs/promises.md) counts a stall of 45 ms as a change. The requirements do not say so.
+were addressed to was not in their trail. [Such losses remain](false-alarms.md), and [the promise](../docs/reference/promises.md) counts a stall of 45 ms as a change. The requirements do not say so.
 
 ## A route stayed just moved
 

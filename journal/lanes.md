@@ -45,4 +45,4 @@ With lanes by hop limits, and a link that cuts every burst, four runs gave 4.1 G
 
 One run of a hub with `capacity_mbps` had delivered 16 packets out of order. We stopped one neighbour of 0.10.0's hub for 0, 30, 80 or 200 ms, twice each with and without that setting, on four crowded cores.
 Five of the 16 runs reordered packets, three of them without the setting. Each of the five had overflowed a link's socket, and none of the eight that overflowed nothing reordered any.
-So the likely cause is a stall, in which a socket drops a burst that the link then repairs, [late](../docs/limits.md). With eight copies of each packet, 16 are about one burst. That run's own counters were not kept.
+So the likely cause is a stall, in which a socket drops a burst that the link then repairs, [late](../docs/reference/limits.md). With eight copies of each packet, 16 are about one burst. That run's own counters were not kept.

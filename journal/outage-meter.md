@@ -37,7 +37,7 @@ Shams are not drawn: each link has one every 2 s, so the figure needs no seed an
 
 ## Both meters on the same runs
 
-Twelve runs of 0.10.0's routers, in the two sets of [the benchmarks](../docs/benchmarks.md#outages), were each saved and judged by both checkers. Cells are ms, median / p99, for the first set and then the second.
+Twelve runs of 0.10.0's routers, in the two sets of [the benchmarks](../docs/reference/benchmarks.md#outages), were each saved and judged by both checkers. Cells are ms, median / p99, for the first set and then the second.
 
 | | Events in a set | 0.10.0's meter | This one | By count |
 | --- | --- | --- | --- | --- |

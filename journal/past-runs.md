@@ -1,7 +1,7 @@
 # Past runs
 
 The measurements that the manual carried up to 0.6.0, moved here as they stood, with their commits and their hosts' troubles.
-"The present release" below is 0.6.0. [docs/benchmarks.md](../docs/../docs/benchmarks.md) has the current figures.
+"The present release" below is 0.6.0. [docs/reference/benchmarks.md](../docs/reference/benchmarks.md) has the current figures.
 
 | Case | Where it stands |
 | --- | --- |
@@ -18,7 +18,7 @@ Every run is 420 real `plantaind` processes on Corvel, with its fibre delays and
 upgraded. They carry 2 million skewed flows at 400,000 packets/s, and 100 watched pairs at 1,000 each. The machine is an otherwise
 idle virtual machine with 32 AMD EPYC (Zen 3) cores, which that keeps up to 93% busy. So each hop adds a wait that a router with its own core would not.
 
-An event's *outage* is that of its worst watched pair, from the first lost packet to the last ([reports.md](../docs/reports.md)).
+An event's *outage* is that of its worst watched pair, from the first lost packet to the last ([reports.md](../docs/guide/reports.md)).
 Figures are of 0.6.0 (commit `a5ccd8b`) unless another is named. Every promise held in all 33 runs of its series on Corvel.
 Only one is left out of the figures: a warm-up with `churn200`, which withdrew no healthy link either.
 
@@ -64,7 +64,7 @@ Rows marked † are of `19dc8ed`, which is 0.6.0 before its changes to memory us
 | Last router change to all pairs spreading, likewise ‡ | 2,000 | 500 | 537 | Within the limit |
 
 [Where the time goes](#where-the-time-goes) explains the misses. Memory is measured just before the traffic ends, with glibc's thread caches off, as in the
-[packaged service](../docs/installing.md).
+[packaged service](../docs/guide/installing.md).
 
 ### Outage by kind of change
 
@@ -160,7 +160,7 @@ Means over the slowest twentieth of the isolated events that lost packets, in ms
 - **Restarts in churn** cost connected pairs over 15 ms in five of 988 cases on 0.4.0. Four, of up to 40 ms, came within 32 ms after another router's return.
   The fifth, of 88 ms, met the trail rule after a stop. A returning router installs at once a planned change that its neighbours still hold back;
   see [the journal](router-changes.md).
-- **Spreading** after a repair waits 400 ms for all routers to install it ([O4](../docs/protocol.md)), and a search up to 100 ms more.
+- **Spreading** after a repair waits 400 ms for all routers to install it ([O4](../docs/protocol/README.md)), and a search up to 100 ms more.
 - **CPU.** Every change wakes all 420 routers, on cold caches. A core router's change is that of 9 to 21 links, and wakes them about nine times.
   In a profile of `routers80` on 0.3.0, beats included, 44% of the control plane's time is the kernel's, 11% choosing paths, 11% allocation, 11% link state,
   6% routes and 3% path searches. None of our functions has much over 3%. With no paths at all (`routers0`) a router's change still costs 421 ms,
@@ -311,7 +311,7 @@ A run takes three or four minutes. `make_scenario.py` writes such files for anot
   do not count, before or after the repair. For Plantain that is its report's `outage_ms_connected`.
 - **Loops.** Each router counts a probe the first time that it leaves by the port it came in on.
   Longer loops are missed, so this is a lower bound. For Plantain every traced packet's journey is checked for any second visit to a router.
-- **CPU per change** is the daemons' CPU time less their idle rate. Plantain's [leaves out forwarding](../docs/reports.md), as theirs does.
+- **CPU per change** is the daemons' CPU time less their idle rate. Plantain's [leaves out forwarding](../docs/guide/reports.md), as theirs does.
 - **Cold start** begins with the first launch. For FRR and BIRD it ends at the first round, of four a second, in which a sample of 2,000 pairs loses nothing.
   For Plantain it ends when [each of the 175,980 pairs](#cold-start) has delivered a packet. For all three a sweep of all pairs must then lose nothing.
 
@@ -395,7 +395,7 @@ Run F's cold start fed on itself, which [no longer happens](starved-cold-start.m
 
 ### Method
 
-Each run is one `plantain lab run --hosts` on every machine and one `plantain check`; see [the lab](../docs/lab.md#on-several-hosts).
+Each run is one `plantain lab run --hosts` on every machine and one `plantain check`; see [the lab](../docs/guide/lab.md#on-several-hosts).
 Routers use their default settings, half are upgraded, and the topology's link delays are added to the real ones.
 
 The machines are AMD EPYC virtual machines with Linux 7.3. In runs A to F they have 2 cores; of the 420, 260 have 4. They are joined at an MTU of 1,500 by
@@ -553,7 +553,7 @@ It gives the source's CPU time from a cold start. These are the worst of the dra
 
 The tail is long. Among the draws from seed 10000, which were used in tuning,
 the worst on the ring were 1.1 s at 420 routers and **9.5 s** at 4,200, and the worst in a second mesh at 1,260 was 3.3 s.
-So at 4,200 routers, such a network can miss the 5 s of [promise 4](../docs/promises.md).
+So at 4,200 routers, such a network can miss the 5 s of [promise 4](../docs/reference/promises.md).
 
 ```sh
 build/bench/paths_obstacles --routers 1260 --seed 20000 --draws 1000 --give-up 30
@@ -576,7 +576,7 @@ of five random rollouts, with default settings:
 | Rocketfuel AS3967 | 0.2 / 40 | 0 / 31 | 0 / 24 | 0.99 | 0.95 | 0.95 |
 
 At 20% only 4% of pairs have both ends upgraded, so load barely moves unless the
-[busiest routers go first](../docs/rollout.md). Shares do not react to load. A lower `max_stretch` gives up some of the relief for
+[busiest routers go first](../docs/guide/rollout.md). Shares do not react to load. A lower `max_stretch` gives up some of the relief for
 less delay.
 
 ## Rollouts
@@ -621,7 +621,7 @@ the `Coverage` tests have the checker's separate search confirm every impossible
 
 ## Under faults
 
-The [simulator](../docs/testing.md#the-simulator) runs the protocol's own code through random fault schedules and the same checker,
+The [simulator](../docs/internals/testing.md#the-simulator) runs the protocol's own code through random fault schedules and the same checker,
 and shows that planted bugs are caught. The scenarios below run on real processes. `tests/e2e/promises/test_faults.py`
 runs each small one once. `tests/e2e/process/test_daemon.py` and `test_reload.py` cover rewired ports, moving prefixes,
 duplicate ids and bad state folders.
@@ -685,7 +685,7 @@ the last two 450 s, both calm, differ by +0.4%. At rest a legacy router gained a
 
 Each router has a control thread, a forwarding thread, a planner, four ports, a monotonic clock of its own
 and a disk. A socket's buffer fills while its reader is paused. The beat socket is read only at a beat, as in
-the daemon. Under a stock limit the data and access ports have [as many buffers](../docs/limits.md#socket-buffers) as the daemon
+the daemon. Under a stock limit the data and access ports have [as many buffers](../docs/reference/limits.md#socket-buffers) as the daemon
 would open, filled at random; reading them back in order is taken as free. A cut loses what the fibre was carrying. Time 0 is when the booted network has first come to rest.
 
 | Hosts | Default | Rough: drawn once for each run |
@@ -932,7 +932,7 @@ The hypervisor took much of some runs, and lateness follows that more than the r
 
 Before the release's last fixes, on a calmer host, the cuts' medians were 19, 40 and 9 ms against 14, 22 and 15.
 
-A silent cut's [disruption](../docs/reports.md#outages), in ms. Each row is one run, unless it says otherwise.
+A silent cut's [disruption](../docs/guide/reports.md#outages), in ms. Each row is one run, unless it says otherwise.
 
 **Times for which packets were lost or late are lower bounds, wherever the lab or the simulator of 0.9.0 or earlier measured them.** Its checker could cut an outage off at about 64 ms,
 and count the rest as late with no event. So figures near 64 ms say nothing of which release is quicker. Counts of packets, verdicts and the comparison with FRR do not depend on that meter.
@@ -955,7 +955,7 @@ and count the rest as late with no event. So figures near 64 ms say nothing of w
 
 The rest of this section is of 0.8.0 and earlier. `make bench-outage` takes an hour. These are three alternating runs of each version, on the same events: `bench/outage/run.py --series churn --runs 1 --seconds 30 --reports DIR`, at 5 changes a second.
 All routers share one Zen 3 machine, about 90% busy, and carry 2 million flows at 400,000 packets/s and 100 watched pairs at 1,000 each.
-[Times](../docs/reports.md#outages) are in ms, median / worst. Every promise held.
+[Times](../docs/guide/reports.md#outages) are in ms, median / worst. Every promise held.
 
 | Event | Version | Lost | Lost or late | Packets lost, mean | Events that lose none |
 | --- | --- | --- | --- | --- | --- |

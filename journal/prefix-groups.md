@@ -33,7 +33,7 @@ That was 0.8.0's rule but for its time limit, which existed because a withdrawal
 | Make the held prefix a last resort | Wrong. If its owner split it, an equal owner is now a shorter one. |
 | Count all the owner's prefixes only within its aggregates | Chosen. It needs nothing for each prefix, and the rest of that /8 goes within 100 ms, where it took 1 s. |
 | Parts that each cover a range of addresses | Exact, but a split of one part rewrites its neighbours, and 0.8.0 would see prefixes move. Not built. |
-| Number every version, and track the lowest missing | It would free withdrawals under steady change and loss, when parts seldom add up. But a part that is rewritten twice before it arrives leaves a hole for good, and the part with room is rewritten all the time. Not built; `docs/limits.md` has the limit. |
+| Number every version, and track the lowest missing | It would free withdrawals under steady change and loss, when parts seldom add up. But a part that is rewritten twice before it arrives leaves a hole for good, and the part with room is rewritten all the time. Not built; `docs/reference/limits.md` has the limit. |
 
 Aggregates are ranges, not prefixes: 39,999 consecutive hosts are one range and about twenty prefixes. They can only grow, so a survey in slices makes them anew after removals.
 At first they were exact, and `test_one_prefix_among_many_costs_one_advertisement` counted six advertisements for three prefixes. Stating them late would leave a restarted router unaware of a new prefix meanwhile.

@@ -9,7 +9,7 @@ the small networks with slow or bursty links of seeds 3,000,000 to 3,019,999. Al
 | On a link that loses 20 to 40%, a dip of ten datagrams is often lucky. Each ceiling was then lower than the last, and the loss kept the pace from rising. | Mended: see the floor and the rise below. |
 | A ceiling rests on eight datagrams, and came out 5 to 18% low. | Better. |
 | The only way is offered more than it carries. The checker excuses a packet only if the link was 95% busy in the 100 ms in which it came, and one stall or dip spoils that. | Open. |
-| The link never carried more, so it looks sound, and legacy routers stay. | A [limit](../docs/limits.md). |
+| The link never carried more, so it looks sound, and legacy routers stay. | A [limit](../docs/reference/limits.md). |
 
 ## Options for the controller
 

@@ -58,7 +58,7 @@ No core waited for a disk. The threads, from `/proc`'s `schedstat`:
 - **Flooding's long tail is chosen.** Of the last router's 125 ms of waiting, 120 are at one hop. Waking the stubs would cost CPU, and they have no other way to take.
 - **The start is busy, and paced by the launcher.** Control threads do 25 of its 28 core-seconds, and queue five times as long as they run.
 - **The slowest 1% of packets are not those near a change:** 21 to 29% of them are, as are 25% of all.
-- **A router's failure is the hard case,** and this job has none. [It takes](../docs/benchmarks.md#outages) nine times a link's CPU, and delays packets all over the host.
+- **A router's failure is the hard case,** and this job has none. [It takes](../docs/reference/benchmarks.md#outages) nine times a link's CPU, and delays packets all over the host.
 
 **Not explained.** The ten busiest workers made about 305 turns a second in each run of `0e9c1ae3`, and 589 to 843 in each of `306a29f3`. Shams read 8, 202 and 122 ms at p99 in the first, and 12, 8 and 8 in the second. The first always ran first. So a difference of that size between two builds shows nothing about their source.
 

@@ -1,4 +1,4 @@
--- Wireshark dissector for Plantain's wire format, version 2: docs/wire-format.md and docs/wire-data.md.
+-- Wireshark dissector for Plantain's wire format, version 2: docs/reference/wire-format.md and docs/reference/wire-data.md.
 -- It has no keys, so it shows tags without checking them, and only the envelope of what is encrypted.
 
 local plantain = Proto("plantain", "Plantain multipath routing")

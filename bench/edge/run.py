@@ -2,7 +2,7 @@
 """Measures traffic from customer to customer through two edge routers, beside wireguard-go and the kernel.
 
 Needs root, and four cores or more. Contenders take turns, and every byte is checked. The last line is one
-JSON object. docs/benchmarks.md explains each row.
+JSON object. docs/reference/benchmarks.md explains each row.
 """
 import argparse
 import json

@@ -5,7 +5,7 @@
   the two is also compared with that in the first quarter. Memory has grown if, by either, the mean legacy or
   upgraded router gained over 8 bytes for each change in between, or at rest any one router gained over 15.
 - In every sample a router is within 7 MiB resident, its link buffers apart, and those are within the limit
-  that docs/limits.md gives for what it has lately sent.
+  that docs/reference/limits.md gives for what it has lately sent.
 
 A restart would reset what a router has leaked, so only processes that live through the whole run are judged
 for growth, and they must be 95% of the routers.

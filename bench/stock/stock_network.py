@@ -52,7 +52,7 @@ class StockNetwork:
 
     @staticmethod
     def _use_stock_settings(_: int) -> None:
-        """The namespaces come with two that docs/stock-routers.md does not ask for."""
+        """The namespaces come with two that docs/guide/stock-routers.md does not ask for."""
         for name in "accept_local", "ignore_routes_with_linkdown":
             for setting in Path("/proc/sys/net/ipv4/conf").glob(f"*/{name}"):
                 setting.write_text("0")
@@ -96,7 +96,7 @@ class StockNetwork:
             return command(line, text)
 
     def prepare(self, router: int, settings: str = "") -> None:
-        """As docs/stock-routers.md says."""
+        """As docs/guide/stock-routers.md says."""
         lines = [f"address add {MARKERS[router + 1]}/32 dev lo"]
         for link, end in self.topology.ports[router] if self.protocol == "ospf" else []:
             if (self.frrs[self.topology.links[link].ends[1 - end]].folder / "router.toml").exists():

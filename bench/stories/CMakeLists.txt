@@ -1,4 +1,4 @@
-# The load stories, on any seeds; docs/testing.md says how to run them.
+# The load stories, on any seeds; docs/internals/testing.md says how to run them.
 if(BUILD_TESTING)
   set(model ${PROJECT_SOURCE_DIR}/tests/sim/load)
   add_executable(load_stories main.cpp kinds.cpp ${model}/load_story.cpp ${model}/drawn_stories.cpp)

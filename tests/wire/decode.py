@@ -1,4 +1,4 @@
-"""Turns a host's capture into observations. Written from docs/wire-format.md and docs/wire-data.md alone."""
+"""Turns a host's capture into observations. Written from the wire formats in docs/reference alone."""
 import hashlib
 import mmap
 import socket

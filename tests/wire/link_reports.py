@@ -1,4 +1,4 @@
-"""Reads polls from a report, and what a fence has refused. Written from docs/wire-data.md alone."""
+"""Reads polls from a report, and what a fence has refused. Written from docs/reference/wire-data.md alone."""
 import struct
 
 ACKNOWLEDGEMENT, POLL, ACKNOWLEDGEMENT_HEAD, CLASSES = 1, 2, struct.Struct("<QI6xQ"), 4

@@ -1,4 +1,4 @@
-"""Path IDs and trails, from docs/wire-data.md. A path is a tuple of (router, port)."""
+"""Path IDs and trails, from docs/reference/wire-data.md. A path is a tuple of (router, port)."""
 import struct
 from functools import cache
 

@@ -36,7 +36,7 @@ std::string border_fault(const RouterConfig& config) {
   if (config.kernel.follow_table || !config.kernel.is_border() || !config.capture.destinations.empty()) {
     return "BGP and the router now share the main table. Run `plantain config generate` again, or set "
            "install_table = 254 and remove follow_table and capture.destinations. Then convert the host, as "
-           "docs/bgp.md says under \"Converting a border\"";
+           "docs/guide/bgp.md says under \"Converting a border\"";
   }
   if (config.advertise_table == kMainTable)
     return "advertise_table must differ from the main table, which BGP fills";

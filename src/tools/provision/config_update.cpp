@@ -214,7 +214,8 @@ ConfigUpdate update_config(std::string text, const std::filesystem::path& file, 
   TomlEditor editor(std::move(update.text), file);
   editor.remove(editor.document().member("kernel").value(), "follow_table");
   update.text = editor.result();
-  update.changes.emplace_back("follow_table removed, so its host must be converted as docs/bgp.md says");
+  update.changes.emplace_back(
+      "follow_table removed, so its host must be converted as docs/guide/bgp.md says");
   return update;
 }
 

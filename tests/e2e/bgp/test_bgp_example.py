@@ -1,4 +1,4 @@
-"""Runs docs/bgp.md with Debian's BIRD and FRR. The upstreams and the customer run BIRD."""
+"""Runs docs/guide/bgp.md with Debian's BIRD and FRR. The upstreams and the customer run BIRD."""
 import json
 import os
 import signal

@@ -1,4 +1,4 @@
-"""Borders of 0.10.0 are converted one at a time, as docs/bgp.md says."""
+"""Borders of 0.10.0 are converted one at a time, as docs/guide/bgp.md says."""
 import re
 from pathlib import Path
 

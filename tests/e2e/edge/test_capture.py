@@ -1,4 +1,4 @@
-"""Hosts that capture traffic by rule, and filter their circuits, as docs/hosts.md says."""
+"""Hosts that capture traffic by rule, and filter their circuits, as docs/guide/hosts.md says."""
 import json
 import os
 import re
@@ -226,7 +226,7 @@ def test_a_capture_that_would_loop_is_refused(network, circuits, cause):
 
 
 def test_the_guides_filter_keeps_forged_sources_out_of_a_border_with_a_default_route(network, repository):
-    (rules,) = re.findall(r"```nft\n(.*?)```", (repository / "docs" / "hosts.md").read_text(), re.S)
+    (rules,) = re.findall(r"```nft\n(.*?)```", (repository / "docs/guide/hosts.md").read_text(), re.S)
     inner, border, customer, upstream = (Host(network) for _ in range(4))
     inner.wire(border, "wire", "192.0.2.0/31", "192.0.2.1/31")
     a = network.add("a", listen=endpoint("192.0.2.0"), access={"tun": "pl0"},

@@ -334,7 +334,7 @@ def test_tunnels_between_two_addresses_use_both_paths(network, protocol, header,
 
 
 def test_the_guides_real_boxes_run_as_written(network, repository):
-    guide = (repository / "docs" / "configuration.md").read_text()
+    guide = (repository / "docs/reference/configuration.md").read_text()
     section = guide.split("## Two real boxes")[1].split("\n## ")[0]
     (make_key, *_), (set_up,) = (re.findall(r"```sh\n(.*?)```", text, re.S) for text in (guide, section))
     subprocess.run(["sh", "-ec", make_key], cwd=network.folder, check=True)

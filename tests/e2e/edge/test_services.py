@@ -1,4 +1,4 @@
-"""The recipes of docs/services.md, as they are written."""
+"""The recipes of docs/guide/services.md, as they are written."""
 import json
 import re
 import subprocess
@@ -74,7 +74,7 @@ class Services:
     """Two links with an MTU of 1,500 join the ends. A second VPN, blue, has the same addresses as red."""
 
     def __init__(self, network, repository, capacity_mbps):
-        guide = (repository / "docs" / "services.md").read_text()
+        guide = (repository / "docs/guide/services.md").read_text()
         swapped = re.sub(r"\b10\.([12])\.", lambda found: f"10.{3 - int(found[1])}.", guide)
         self.hosts = [Edge(network), Edge(network)]
         self.line, self.red, self.blue = ([Host(network), Host(network)] for _ in range(3))

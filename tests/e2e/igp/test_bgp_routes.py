@@ -1,4 +1,4 @@
-"""Runs "BGP's routes" of docs/stock-routers.md: what BGP sends to a box's loopback spreads."""
+"""Runs "BGP's routes" of docs/guide/stock-routers.md: what BGP sends to a box's loopback spreads."""
 import os
 import signal
 import subprocess

@@ -1,4 +1,4 @@
-"""Runs docs/stock-routers.md, and a small bench/stock/run.py, among Debian's FRR for both protocols."""
+"""Runs docs/guide/stock-routers.md, and a small bench/stock/run.py, among Debian's FRR for both protocols."""
 import importlib
 import json
 import os
@@ -19,7 +19,7 @@ model, stock, traffic, trials = map(importlib.import_module, ["model", "stock_ne
 
 both_protocols = pytest.mark.parametrize("protocol", ["ospf", "isis"])
 
-PAGE = (REPOSITORY / "docs/stock-routers.md").read_text()
+PAGE = (REPOSITORY / "docs/guide/stock-routers.md").read_text()
 LINKS = [(1, 3, 10), (3, 4, 10), (4, 5, 10), (5, 2, 10), (1, 6, 10), (6, 7, 25), (7, 2, 10)]
 FIRST, SECOND, THIRD, STOCK = 0, 1, 3, 6
 

@@ -1,4 +1,4 @@
-"""What the IGP carried, upgraded boxes carry too. Hosts have only what docs/stock-routers.md gives them."""
+"""What the IGP carried, upgraded boxes carry too. Hosts are set up only as the guide says."""
 import contextlib
 import ctypes
 import json

@@ -1,4 +1,4 @@
-"""The two routers of docs/nat.md, with a Linux NAT between them that draws its ports at random."""
+"""The two routers of docs/guide/nat.md, with a Linux NAT between them that draws its ports at random."""
 import re
 import tomllib
 
@@ -12,7 +12,7 @@ from wired_hosts import Host, wait_for_port
 @pytest.mark.root
 @pytest.mark.sanitized
 def test_a_link_through_a_nat_outlasts_a_change_of_its_address(network, repository):
-    page = (repository / "docs/nat.md").read_text()
+    page = (repository / "docs/guide/nat.md").read_text()
     roaming, fixed = map(tomllib.loads, re.findall(r"```toml\n(.*?)```", page, re.S))
     hub = network.add("hub", workers=3, access={"tun": "pl0"}, **fixed)
     branch = network.add("branch", workers=2, access={"tun": "pl0"}, **roaming)

@@ -149,7 +149,8 @@ def test_keys_that_everyone_can_read_get_a_warning(network):
 
 
 def test_the_manuals_three_routers_work_as_written(network, repository, bin_dir):
-    manual = (repository / "docs" / "configuration.md").read_text().replace("127.0.0.", f"{network.subnet}.")
+    page = (repository / "docs/reference/configuration.md").read_text()
+    manual = page.replace("127.0.0.", f"{network.subnet}.")
     for text, name in re.findall(r"```toml\n(# (\w\.toml)\n.*?)```", manual, re.DOTALL):
         (network.folder / name).write_text(text)
     make_key, commands = re.findall(r"```sh\n(.*?)```", manual, re.DOTALL)[:2]

@@ -45,7 +45,7 @@ def run_main_job(bin_dir, scenario, folder):
 def test_the_package_makes_its_user_and_holds_the_manuals(root):
     assert "plantain:" in (root / "etc/passwd").read_text()
     for file in ("man/man1/plantain.1.gz", "man/man8/plantaind.8.gz", "bash-completion/completions/plantain",
-                 "plantain/wireshark/plantain.lua", "doc/plantain/docs/topologies.md",
+                 "plantain/wireshark/plantain.lua", "doc/plantain/docs/guide/topologies.md",
                  "doc/plantain/examples/alerts.yml"):
         assert (root / "usr/share" / file).stat().st_size > 0
 

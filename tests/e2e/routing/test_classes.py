@@ -164,7 +164,7 @@ def test_config_check_warns_of_a_tag_that_no_link_has(network, plantain):
 
 
 def test_the_documented_example_works_and_the_inventory_can_undo_it(network, plantain, repository, tmp_path):
-    page = (repository / "docs/policy.md").read_text()
+    page = (repository / "docs/guide/policy.md").read_text()
     (tmp_path / "map.json").write_text(re.search(r"```json\n(.*?)```", page, re.S)[1])
     inventory = re.search(r"```toml\n(# inventory.*?)```", page, re.S)[1]
 

@@ -1,6 +1,6 @@
 """Risk groups, from a map to running routers.
 
-The map is the one in docs/risk-groups.md: of the three ways from a to z, the two shortest share a trench.
+The map is from docs/guide/risk-groups.md: of the three ways from a to z, the two shortest share a trench.
 """
 import json
 import re
@@ -18,7 +18,7 @@ CUT = "events = [{ at = 1, do = 'link_cut', risk_group = 'trench-7' }]\n"
 
 @pytest.fixture
 def manual(repository):
-    return (repository / "docs" / "risk-groups.md").read_text()
+    return (repository / "docs/guide/risk-groups.md").read_text()
 
 
 @pytest.fixture

@@ -1,4 +1,4 @@
-"""Encrypted links between running routers, as docs/encryption.md describes them."""
+"""Encrypted links between running routers, as docs/guide/encryption.md describes them."""
 import collections
 import itertools
 import re
@@ -23,7 +23,7 @@ def wait_for_encryption(routers, is_on=True):
 def test_the_lines_owner_reads_nothing_though_it_forces_repairs(network, repository):
     a, b = network.add("a secret place", workers=3), network.add("b", workers=2)
     line = Relay(a, b)
-    (example,) = re.findall(r"```toml\n(.*?)```", (repository / "docs/encryption.md").read_text(), re.S)
+    (example,) = re.findall(r"```toml\n(.*?)```", (repository / "docs/guide/encryption.md").read_text(), re.S)
     b.config["port"] = tomllib.loads(example.replace("192.0.2.2", f"{network.subnet}.201"))["port"]
     seen, numbers = [], itertools.count()
 

@@ -1,4 +1,4 @@
-"""The commands of docs/link-keys.md, on a running chain of three routers."""
+"""The commands of docs/guide/link-keys.md, on a running chain of three routers."""
 import json
 import os
 import re
@@ -19,7 +19,7 @@ def write_map(folder, names):
 def test_a_network_moves_to_link_keys_rolls_them_and_shuts_a_router_out(network, repository):
     folder = network.folder
     a, b, c = routers = [network.adopt(name) for name in "abc"]
-    page = (repository / "docs/link-keys.md").read_text()
+    page = (repository / "docs/guide/link-keys.md").read_text()
     make, add, use, drop = map(str.split, re.findall(r"^plantain (config generate .*)", page, re.M))
 
     def changed_by(*command):

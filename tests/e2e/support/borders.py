@@ -1,4 +1,4 @@
-"""The network of docs/bgp.md, made from that page, with no BGP daemon yet."""
+"""The network of docs/guide/bgp.md, made from that page, with no BGP daemon yet."""
 import contextlib
 import json
 import re
@@ -10,7 +10,7 @@ from pathlib import Path
 from routers import wait_for
 from wired_hosts import Host
 
-PAGE = Path(__file__).resolve().parents[3] / "docs" / "bgp.md"
+PAGE = Path(__file__).resolve().parents[3] / "docs/guide/bgp.md"
 SPEAKERS = {"north": 1, "south": 2, "edge": 3}
 # Both upstreams answer for all of the Internet's addresses.
 NEAR_NORTH, NEAR_SOUTH = ("198.51.100.1", "3fff:1::1"), ("198.51.100.129", "3fff:2::1")
