@@ -401,6 +401,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 
 ## Scale and past runs
 
+- [Benchmarks of earlier releases](earlier-benchmarks.md)
 - [Earlier releases](earlier-releases.md)
 - [The baseline: `first-working`](first-working.md)
 - [What many machines showed](many-machines.md)
@@ -451,6 +452,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [What the fault scenarios found on real processes](fault-scenarios.md)
 - [An independent check of the promises](independent-check.md)
 - [A campaign on one link](link-campaign.md)
+- [Making the manual readable](the-manual.md)
 - [Checking that no loss lasts beside room](no-loss-beside-room.md)
 - [A meter whose p99 can be read](outage-meter.md)
 - [Comparing what routers keep with what they would build afresh](same-as-fresh.md)

@@ -158,7 +158,7 @@ This release mends faults, and adds no feature. It works beside 0.8.0 and 0.9.0,
 
 ### What the fixes cost
 
-[Benchmarks](../docs/reference/benchmarks.md#what-0100s-fixes-cost) sets forwarding beside 0.9.0's.
+[Benchmarks](earlier-benchmarks.md#what-0100s-fixes-cost) sets forwarding beside 0.9.0's.
 
 - Idle workers no longer help a busy one. In four alternating runs, `four-workers-imix` fell from 434,000 to 188,000 packets a second, and sixteen TCP streams from 7.5 to 6.5 Gbit/s.
 - With `[igp]`, flows no longer share datagrams: 8 to 16% less TCP, and 25 to 47% more CPU for small packets, in three runs of a test build.
@@ -220,7 +220,7 @@ Routers of 0.8.0 and 0.9.0 work together, so upgrade them one at a time. Configu
 - Legacy routers leave a link whose underlay limits only the default class, by over a fifth. A link that was left for a limited class is probed, where there is room for that, and not tried again with its traffic.
 - A flood that crowds out beats no longer ends a session between two routers of 0.9.0.
 - A lossy link is used again while its way round loses more than it would.
-- A full link is [seldom](../docs/reference/benchmarks.md#verdicts-on-full-links) taken for silent or lossy. One that also loses at random is graded, and so is one that duplicates, or whose far end's socket overflows.
+- A full link is [seldom](earlier-benchmarks.md#verdicts-on-full-links) taken for silent or lossy. One that also loses at random is graded, and so is one that duplicates, or whose far end's socket overflows.
 - A link that drops ECN-capable datagrams, or marks falsely, carries on without ECN and counts `ecn_failures` or `marks_ignored`. An underlay's ECT(1) reaches the customer.
 - `show neighbors --json` gives the `reason` for each link's health. A link that has relapsed into loss waits as `held_down`, and returns at once if it is needed.
 - Between two routers of 0.9.0 a repair's tag has its own nonce. Tools that verify tags in captures must try both.

@@ -1,7 +1,7 @@
 # Packets per core
 
 The goal was five times the kernel's IMIX rate on one core. We reached 2.7 times on one processor and
-7 on another. The present figures are in [docs/reference/benchmarks.md](../docs/reference/benchmarks.md#forwarding); this is how they came about.
+7 on another. The figures are in [the benchmarks](earlier-benchmarks.md#forwarding); this is how they came about.
 
 Three machines appear below. "Zen 3" is an idle 32-thread EPYC VM without AVX-512. "Zen 4" is a shared and heavily loaded
 one with AVX-512, good only for comparisons made back to back. "Zen 5" has AVX-512 too, and was idle only for the published figures.

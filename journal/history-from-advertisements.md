@@ -31,5 +31,5 @@ The control thread read the counters each second already, so nothing new wakes.
 - We meant to sample addresses for `unacknowledged`. A link keeps only the header of what it gives up, so those samples have just the egress.
 - A model that had not seen the code explained three incidents, drawn at random, from one router. What a returning router says of its links read to it like a second failure, so such lines now say that they are late.
 
-[Benchmarks](../docs/reference/benchmarks.md#history) has what it costs the control thread. Forwarding gains two additions at the ingress. Three alternated runs of `forward-core` on a busy machine could not resolve that:
+[Benchmarks](earlier-benchmarks.md#history) has what it costs the control thread. Forwarding gains two additions at the ingress. Three alternated runs of `forward-core` on a busy machine could not resolve that:
 the ingress took 342, 275 and 351 ns before and 262, 368 and 203 after, or 1.11 to 1.15 and 1.13 to 1.22 times the next router's time.

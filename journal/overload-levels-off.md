@@ -45,7 +45,7 @@ Time shared evenly among inputs, alone: the egress's customers lose 0% where the
 Twelve routers of a ring on one core, offered 480,000, delivered 43,000 and 62,000 while they read all that customers sent. With the gate at the ingress they delivered
 68,000 and 112,000, and 0.8.0 72,000 and 89,000, not all in time.
 
-The figures on a 32-core machine are in [the benchmarks](../docs/reference/benchmarks.md#short-of-cpu).
+The figures on a 32-core machine are in [the benchmarks](earlier-benchmarks.md#short-of-cpu).
 
 ## What failed
 

@@ -10,7 +10,7 @@
 | The price equilibrium at a fixed traffic | Right when links are full. It starts a pair with 5.5% on its second path, so two idle equal ways would show 94.5 and 5.5 where routers send 50 and 50. |
 | The routers' planner and quotas for every demand, the equilibrium only for flows on links over 80%, then drops applied hop by hop | Chosen. A failure plans again only the demands that it touches. |
 
-In 18 runs of 12 real routers it was within 1.2 Mbit/s of 102, with no fitted constant: see [benchmarks](../docs/reference/benchmarks.md#planning). It was low in eight of the nine that lose anything.
+In 18 runs of 12 real routers it was within 1.2 Mbit/s of 102, with no fitted constant: see [benchmarks](earlier-benchmarks.md#planning). It was low in eight of the nine that lose anything.
 That fits its taking a full link's datagrams to be full, but we did not confirm the cause.
 
 `--each-failure` on `capacity-50.toml`, which offers 1.75 times what default routes carry, first took 0.65 s of CPU for each of 1,277 failures, mostly in searches for detours. Only the loss matters there,

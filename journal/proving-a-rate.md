@@ -3,7 +3,7 @@
 **The problem.** The [controller that dips](rate-controller.md) beat 0.8.0's on the link suites, but was worse where rates feed other rules. A surge over links with no stated rate lost three times as much, and so did pairs on slow links.
 Voice waited longer, and 13% of sound, full links were graded lossy. The other choice was to put 0.8.0's finder back behind `LinkRates`. That would have given up the campaign's 3.5% against 6.6%, and full links under half their rate in 1% of runs against 14%. So each fault was traced first, and none proved inherent in dips.
 
-`bench/capacity/prices.py` was written to show them. Figures here are from the seeds used for tuning: 16 of each of its cases, and from 1,001 on 800 of the campaign, 200 full links, 400 with room and 100 of TCP. [Benchmarks](../docs/reference/benchmarks.md#link-rates) has fresh ones.
+`bench/capacity/prices.py` was written to show them. Figures here are from the seeds used for tuning: 16 of each of its cases, and from 1,001 on 800 of the campaign, 200 full links, 400 with room and 100 of TCP. [Benchmarks](earlier-benchmarks.md#link-rates) has fresh ones.
 
 ## The first price came a second late
 

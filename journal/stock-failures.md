@@ -36,7 +36,7 @@ Sending them back would save them, and would be a packet that visits a router tw
 
 ## On 40 routers
 
-[The benchmarks](../docs/reference/benchmarks.md#stock-routers) have the last row. All ran on three cores that other builds and tests were using too, and none was left to reach 100 cuts.
+[The benchmarks](earlier-benchmarks.md#stock-routers) have the last row. All ran on three cores that other builds and tests were using too, and none was left to reach 100 cuts.
 
 | Run | Cuts, OSPF / IS-IS | Lost away from dead ends | Lost at them | Median cut's lateness away from them, in ms |
 | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures forwarding on real routers, beside the kernel's. The last line is one JSON object.
 
-It runs in a network namespace of its own and needs no root. docs/reference/benchmarks.md explains each row.
+It runs in a network namespace of its own and needs no root. rows.py has the rows.
 """
 import argparse
 import json

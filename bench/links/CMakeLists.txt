@@ -1,4 +1,4 @@
-# The link tests' suites, on any seeds; docs/reference/benchmarks.md says how to run them.
+# The link tests' suites, on any seeds; docs/internals/testing.md says how to run them.
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
   set(model ${PROJECT_SOURCE_DIR}/tests/link)

@@ -1,4 +1,4 @@
-# Benchmarks of path computation; docs/reference/benchmarks.md says how to run them.
+# Benchmarks of path computation; journal/earlier-benchmarks.md says how to run them.
 foreach(name balance churn classes load obstacles risks)
   add_executable(paths_${name} ${name}.cpp)
   target_link_libraries(paths_${name} PRIVATE plantain_plan plantain_traffic CLI11::CLI11)
