@@ -17,16 +17,15 @@ void OutgoingMessage::add_option(msghdr& header, int level, int type, const Valu
 }
 
 msghdr OutgoingMessage::prepare(const Destination& to, const IpAddress& bound, ByteView bytes,
-                                std::size_t segment_size, int hop_limit) {
+                                std::size_t segment_size, ByteView tail) {
   address_ = to_socket_address(to.endpoint);
-  buffer_ = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
-  msghdr header{&address_, sizeof address_, &buffer_, 1};
+  parts_ = {{{const_cast<std::uint8_t*>(bytes.data()), bytes.size()},
+             {const_cast<std::uint8_t*>(tail.data()), tail.size()}}};
+  msghdr header{&address_, sizeof address_, parts_.data(), tail.empty() ? 1U : 2U};
   if (segment_size != 0 && bytes.size() > segment_size)
     add_option(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(segment_size));
   const bool is_v4 = to.endpoint.address.family == IpFamily::kV4;
   if (to.tos != 0) add_option(header, is_v4 ? SOL_IP : SOL_IPV6, is_v4 ? IP_TOS : IPV6_TCLASS, int{to.tos});
-  if (hop_limit != 0)
-    add_option(header, is_v4 ? SOL_IP : SOL_IPV6, is_v4 ? IP_TTL : IPV6_HOPLIMIT, hop_limit);
   if (to.outlet == Outlet{}) return header;
 
   // IP_PKTINFO with no address would override the one that the socket is bound to.

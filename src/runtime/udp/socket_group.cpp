@@ -184,9 +184,9 @@ Received SocketGroup::read(ReceiveBatch& batch) {
   return {messages, messages.size() == most};
 }
 
-int SocketGroup::send(const Destination& to, ByteView bytes, std::size_t segment_size, int hop_limit) {
+int SocketGroup::send(const Destination& to, ByteView bytes, std::size_t segment_size, ByteView tail) {
   for (std::size_t tried = 1;; ++tried) {
-    const int error = sockets_[sending_].send(to, bytes, segment_size, hop_limit);
+    const int error = sockets_[sending_].send(to, bytes, segment_size, tail);
     if (error != EAGAIN || tried == sockets_.size()) return error;
     sending_ = (sending_ + 1) % sockets_.size();
   }

@@ -55,7 +55,7 @@ class SocketGroup {
   // steady time.
   Received receive(ReceiveBatch& batch);
   // As UdpSocket::send(). When one socket's buffer is full, the next takes over.
-  int send(const Destination& to, ByteView bytes, std::size_t segment_size = 0, int hop_limit = 0);
+  int send(const Destination& to, ByteView bytes, std::size_t segment_size = 0, ByteView tail = {});
   // Enlarges a lone socket's buffer, as far as the host allows, so that at this rate it outlasts a stall.
   // Given the rate that is served, it shortens the queue of a worker that is starved.
   void make_room_for(double bytes_per_second);

@@ -132,9 +132,9 @@ std::span<const ReceivedMessage> UdpSocket::receive(ReceiveBatch& batch, std::si
   return std::span(batch.messages_).first(std::max(count, 0));
 }
 
-int UdpSocket::send(const Destination& to, ByteView bytes, std::size_t segment_size, int hop_limit) {
+int UdpSocket::send(const Destination& to, ByteView bytes, std::size_t segment_size, ByteView tail) {
   OutgoingMessage message;
-  const msghdr header = message.prepare(to, bound_address_, bytes, segment_size, hop_limit);
+  const msghdr header = message.prepare(to, bound_address_, bytes, segment_size, tail);
   const bool is_segmented = segment_size != 0 && bytes.size() > segment_size;
   if (is_segmented) forbid_fragments(true);
   if (::sendmsg(descriptor(), &header, 0) >= 0) return 0;

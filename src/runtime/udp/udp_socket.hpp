@@ -81,7 +81,8 @@ class UdpSocket {
   std::span<const ReceivedMessage> receive(ReceiveBatch& batch, std::size_t most = SIZE_MAX);
 
   // Returns 0 or an errno. With a `segment_size`, the kernel cuts `bytes` into datagrams of that size.
-  int send(const Destination& to, ByteView bytes, std::size_t segment_size = 0, int hop_limit = 0);
+  // If there are several and all are full, a shorter `tail` may follow them.
+  int send(const Destination& to, ByteView bytes, std::size_t segment_size = 0, ByteView tail = {});
 
   // Messages that the kernel dropped because the receive buffer was full.
   std::uint64_t drops() const;

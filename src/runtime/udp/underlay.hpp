@@ -16,7 +16,7 @@ struct Burst {
   std::size_t segment_size = 0;
   bool crosses_nat = false;  // So it must leave from the data port itself.
   Strand strand{};
-  unsigned lane_place = 0;  // Among this worker's lanes of the link.
+  bool is_among_lanes = false;  // Its worker has others on the link.
 };
 
 // What a worker knows once it has read its queues and sent what that gave.

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "runtime/base/io_counters.hpp"
@@ -31,7 +32,8 @@ class UnderlaySender {
   void send(const Burst& burst);
 
  private:
-  int send_part(const Burst& burst, ByteView bytes, std::size_t segment_size);
+  int send_part(const Burst& burst, ByteView bytes, std::size_t segment_size, ByteView tail = {});
+  int send_run(const Burst& burst, ByteView bytes);
   UdpSocket* socket_of(Strand strand);
   void handle_refusal(const Burst& burst);
   void send_singly(const Burst& burst);
@@ -44,6 +46,12 @@ class UnderlaySender {
   std::vector<std::unique_ptr<UdpSocket>> strand_sockets_;  // Each from when it is first needed.
   std::array<std::unique_ptr<SocketGroup>, kPortSlots> own_sockets_;
   std::array<std::uint8_t, kPortSlots> bursts_to_send_singly_{};
+  struct LastDatagram {
+    unsigned lane = 0;
+    std::size_t size = 0;
+  };
+  // By port, strand's socket and DSCP, within which the underlay keeps order.
+  std::map<std::tuple<PortNumber, const UdpSocket*, std::uint8_t>, LastDatagram> last_sent_;
 };
 
 }  // namespace plantain

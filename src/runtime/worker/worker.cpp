@@ -1,6 +1,7 @@
 #include "runtime/worker/worker.hpp"
 
 #include "core/wire/datagram.hpp"
+#include "runtime/udp/lane_separator.hpp"
 #include "runtime/udp/udp_underlay.hpp"
 
 namespace plantain {
@@ -116,7 +117,8 @@ void Worker::read_links(Input input, Scheduler& scheduler) {
       forwarder_.note_socket_drop();
       continue;
     }
-    forwarder_.receive_burst(message.bytes, message.segment_size, message.tos, waited);
+    if (!is_separator(message))
+      forwarder_.receive_burst(without_separator(message), message.segment_size, message.tos, waited);
   }
 }
 
@@ -180,10 +182,9 @@ void Worker::catch_up_forwarder(Instant now) {
 
 void Worker::send_by(Strand strand, const LinkSession& link, ByteView datagrams, std::size_t segment_size,
                      std::uint8_t tos) {
-  const unsigned lane = lane_in(load<DatagramHeader>(datagrams.data()).kind);
   wiring_.underlay->send({link.port, link.data_destination(tos), datagrams, segment_size,
                           link.roaming_data_address.has_value(), strand,
-                          link.lanes.place_of(lane, settings_.workers)});
+                          link.lanes.count > settings_.workers});
 }
 
 void Worker::pass_on(ByteView report, bool is_detoured) {
