@@ -4,6 +4,7 @@
 local plantain = Proto("plantain", "Plantain multipath routing")
 
 local VERSION, HEADER_SIZE, TAG_SIZE, RECORD_HEADER_SIZE = 2, 16, 16, 14
+local SEPARATOR_SIZE = 24
 local HELLO, CONTROL, BEAT, PULSE, REPORT, DATA, LANES = 1, 2, 3, 4, 32, 64, 16
 local ACKNOWLEDGEMENT = 1
 local ADVERT, SUMMARY, RUN, PIECE, LINK_SUMMARY, LINK_PARTS = 1, 2, 3, 4, 5, 3
@@ -499,6 +500,7 @@ function plantain.dissector(buffer, pinfo, tree)
   local size = segment_size(buffer)
   for at = 0, buffer:len() - 1, size do
     local range = buffer(at, math.min(size, buffer:len() - at))
+    if range:len() == SEPARATOR_SIZE then break end
     local branch = tree:add(plantain, range)
     local ok, cause = pcall(dissect_datagram, range, pinfo, branch)
     if not ok then branch:add_proto_expert_info(malformed, "Malformed: " .. tostring(cause)) end
