@@ -61,6 +61,17 @@ TEST_P(Signals, TcpIsSparedWhileAFloodKeepsTheQueueStanding) {
   EXPECT_EQ(network.deliveries.size(), kPackets);
 }
 
+TEST_P(Signals, TcpLosesItsShareThoughItTakesStrictTurnsWithUdp) {
+  network.at(GetParam()).set_standing_wait(20ms);
+  Flow flow = flow_between(1, 3);
+  for (std::size_t i = 0; i < 8 * kPackets; ++i) {
+    flow.protocol = i % 2 == 0 ? IPPROTO_TCP : IPPROTO_UDP;
+    network.inject(1, ip_packet(flow, kCustomerMtu));
+    if (i % 100 == 99) network.run();
+  }
+  EXPECT_NEAR(8.0 * kPackets - network.deliveries.size(), 4.0 * kPackets / 64, 20);
+}
+
 TEST_P(Signals, TcpInsideATunnelLosesAFewToo) {
   network.at(GetParam()).set_standing_wait(1s);
   constexpr std::size_t kVxlanHeaders = 50;

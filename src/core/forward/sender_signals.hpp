@@ -4,6 +4,9 @@
 
 #include <netinet/in.h>
 
+#include <cmath>
+#include <numbers>
+
 #include "common/base/time.hpp"
 #include "core/forward/ecn.hpp"
 #include "core/forward/tcp_frame.hpp"
@@ -23,11 +26,9 @@ class SenderSignals {
   }
 
   // Takes any bytes.
-  bool picks(ByteView packet) { return share_ > 0 && is_due(packet, packet.size(), 1); }
+  bool picks(ByteView packet) { return picks(packet, packet.size(), 1); }
   // One of its segments.
-  bool picks(const TcpFrame& frame) {
-    return share_ > 0 && is_due(frame.bytes(), frame.segment_size(), frame.segments());
-  }
+  bool picks(const TcpFrame& frame) { return picks(frame.bytes(), frame.segment_size(), frame.segments()); }
 
  private:
   static constexpr double kScaleMs = 100;
@@ -44,24 +45,38 @@ class SenderSignals {
     return !inner.empty() && first_protocol(inner) == IPPROTO_TCP && ip_packet_size(inner) == inner.size();
   }
 
-  // Only what is known to slow its sender down. Squaring its size makes all sizes fill the same queue.
-  [[gnu::noinline]] bool is_due(ByteView packet, std::size_t bytes_each, std::size_t count) {
-    if (packet.size() < kIpv6HeaderSize) return false;
+  static bool slows_its_sender(ByteView packet) {
+    return packet.size() >= kIpv6HeaderSize && ((tos_of(packet) & kEcnBits) != 0 || holds_tcp(packet));
+  }
+
+  // A busy router mostly has a short queue, and then looks only into the few packets that it has drawn.
+  bool picks(ByteView packet, std::size_t bytes_each, std::size_t count) {
+    if (share_ == 0 || (is_flooded_ && is_spared_in_flood(packet, count * bytes_each))) return false;
+    // Squaring the size makes all sizes fill the same queue.
+    const double size = static_cast<double>(bytes_each) / kCustomerMtu;
+    owed_ += static_cast<double>(count) * std::min(share_ * size * size, kLargestShare);
+    return owed_ >= 1 && settle(packet);
+  }
+
+  [[gnu::noinline]] bool is_spared_in_flood(ByteView packet, std::size_t bytes) {
+    if (packet.size() < kIpv6HeaderSize) return true;
     const bool is_tcp = holds_tcp(packet);
     Minorities::Kind kind = Minorities::kind_of(packet, tos_of(packet));
     if (is_tcp && kind == Minorities::kOther) kind = Minorities::kTcp;
-    minorities_.note_passed(kind, count * bytes_each);
-    if (is_flooded_ && kind == Minorities::kTcp && minorities_.include(kind)) return false;
-    if (!is_tcp && (tos_of(packet) & kEcnBits) == 0) return false;
-    const double size = static_cast<double>(bytes_each) / kCustomerMtu;
-    owed_ += static_cast<double>(count) * std::min(share_ * size * size, kLargestShare);
-    if (owed_ < 1) return false;
-    owed_ = count > 1 ? std::min(owed_ - 1, 1.0) : 0;
-    return true;
+    minorities_.note_passed(kind, bytes);
+    return (kind == Minorities::kTcp && minorities_.include(kind)) || !slows_its_sender(packet);
+  }
+
+  // The next draw comes early or late, or regular traffic could have all of them fall on the same flow.
+  [[gnu::noinline]] bool settle(ByteView packet) {
+    phase_ = std::fmod(phase_ + std::numbers::phi, 1);
+    owed_ = std::min(owed_ - 1, 1.0) + (is_flooded_ ? 0 : phase_ - 0.5);
+    return slows_its_sender(packet);
   }
 
   double share_ = 0;
   double owed_ = 0;
+  double phase_ = 0;
   bool is_flooded_ = false;
   Minorities minorities_;
 };
