@@ -14,10 +14,23 @@ The lanes are consecutive and do not wrap, or with counts such as 4 and 5 some w
 Each router salts the hash that deals flows. Otherwise all that reached one of two workers would take one of its two lanes to a router of four.
 
 **A wrong turn.** Each lane first left from its own port, to keep Linux from joining two lanes' datagrams. A firewall that admits only the usual port would then have taken down a link that 0.10.0 carried.
-Lanes now differ in their hop limits instead, as a roaming end's do. A card's receive queues still get a port for each sending worker, and [strands](one-port-over-a-lag.md) when one of them lags.
+Lanes then differed in their hop limits, as a roaming end's do, and a filter that admits only the usual hop limit shut them out in turn. [Separators](#separators) replace both. A card's receive queues still get a port for each sending worker, and [strands](one-port-over-a-lag.md) when one of them lags.
 
-A filter that admits only the host's usual hop limit shuts them out in turn, and that is still open.
-An independent model-run test also found that eight lanes cost TCP up to a third of a link of 20 Mbit/s. A link that states under 1,000 now agrees on none.
+An independent model-run test found that eight lanes cost TCP up to a third of a link of 20 Mbit/s. A link that states under 1,000 now agrees on none.
+
+## Separators
+
+Any difference in the headers is one that some filter can refuse. But GRO also ends a run at a datagram of another length, so the sender puts one of 24 bytes between two lanes.
+It rides on the end of a full burst in the same call. Otherwise it is sent only if the next lane begins with a datagram no longer than the last.
+
+| Option | Verdict |
+| --- | --- |
+| Keep hop limits, and fall back to the lanes that are answered | On paper. A lane that is shut out looks like one whose worker has stalled, until the link is already suspect. Moving its flows would reorder them at every false alarm. And the larger end's workers have one lane each, whose answers are what is filtered. |
+| Open a new session without lanes | On paper: an outage, and a guess at its cause. |
+| Hand what was joined to its worker | On paper: it would pass that lane's other datagrams all the time. |
+| **Separators** | No state that can be wrong, and no timing. |
+
+We first meant them to be two bytes long. Linux's `udp_gro_receive_segment()` lets a packet that Ethernet has padded go by without ending the run, which veth would never have shown.
 
 ## Figures
 
@@ -39,6 +52,7 @@ The hub's neighbours sent each packet twelve times, since they could not otherwi
 The workers were pinned to consecutive threads, which may share cores; that was not checked.
 
 **The cost.** TCP from one worker into four is limited by its ingress, which now feeds four receivers and hears from four. We did not find which of those costs the fifth.
+It has since gone. With separators and [frames](frames.md), 13 and 15 runs on Zen 3 gave 6.9 Gbit/s (5.4-7.8) against 0.10.0's 6.2 (3.8-7.8), and 6.8 (5.5-7.4) with every flow kept to one lane.
 With lanes by hop limits, and a link that cuts every burst, four runs gave 4.1 Gbit/s (3.4-4.2) against 3.7 (2.6-4.9) with lanes off.
 
 ## Sixteen reordered packets
