@@ -116,10 +116,6 @@ TEST(Lanes, AnyTwoEndsHaveOneForEachWorkerOfEither) {
         ASSERT_EQ(lanes.count, more);
         ASSERT_LE(lanes.first + lanes.count, kLanes);
         ASSERT_EQ(agree_lanes(RouterId(id), more, RouterId{1}, fewer).first, lanes.first);
-        std::set<std::pair<unsigned, unsigned>> places;
-        for (unsigned lane = lanes.first; lane < lanes.first + more; ++lane)
-          places.emplace(lane % fewer, lanes.place_of(lane, fewer));
-        ASSERT_EQ(places.size(), more);
       }
     }
   }

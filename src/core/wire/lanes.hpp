@@ -12,11 +12,6 @@ namespace plantain {
 struct AgreedLanes {
   std::uint8_t first = 0;
   std::uint8_t count = 0;
-
-  // Counts the lanes of one of `workers` from 0.
-  unsigned place_of(unsigned lane, unsigned workers) const {
-    return count == 0 ? 0 : (lane + kLanes - first) % kLanes / workers;
-  }
 };
 
 // From what the two hellos state. An end that states no workers sends on its own lanes.
