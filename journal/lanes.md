@@ -31,6 +31,8 @@ It rides on the end of a full burst in the same call. Otherwise it is sent only 
 | **Separators** | No state that can be wrong, and no timing. |
 
 We first meant them to be two bytes long. Linux's `udp_gro_receive_segment()` lets a packet that Ethernet has padded go by without ending the run, which veth would never have shown.
+Without them `test_a_card_that_joins_datagrams_never_joins_two_lanes` fails. A lost one can cost the run behind it: with 1% of loss and GRO, two runs lost 19 and 1,988 datagrams, and one more each at the wrong worker.
+They add packets: 3% to bursts of 40, and 59% to a link that carries only lone small packets.
 
 ## Figures
 

@@ -284,6 +284,19 @@ TEST(Scheduler, KnowsAnInputToBeEmptyAsOfItsPollUnlessAStallMayHaveFollowedThat)
   EXPECT_EQ(read_until_after(200ms), 0ns);
 }
 
+TEST(Scheduler, EndsARoundSoonerIfItReadsTheDevice) {
+  for (const auto& [input, reads] : {std::pair(Input::kLinks, 32), std::pair(Input::kTun, 16)}) {
+    ModelWorker worker;
+    worker.scheduler.note_ready(input);
+    worker.begin_round();
+    while (worker.scheduler.next_input(worker.now)) {
+      worker.scheduler.note_read({}, true, worker.now);
+      worker.scheduler.note_message(64 << 10, true);
+    }
+    EXPECT_EQ(worker.scheduler.bytes_of_round() >> 16, reads);
+  }
+}
+
 // Returns how many of the customers' packets it read, of which links refuse all.
 int read_refused(ModelWorker& worker, int most) {
   worker.scheduler.note_ready(Input::kAccessPort);

@@ -11,6 +11,8 @@ namespace {
 
 // While queues stay full, bundles are sent after this much has been read, full or not.
 constexpr std::size_t kLongestRound = 2 << 20;
+// Customers' TCP keeps about two of an edge's rounds waiting, whatever rule P7 tells it.
+constexpr std::size_t kLongestEdgeRound = 1 << 20;
 // Or after this long: a worker that is short of a core must still answer, or its links seem to have failed.
 constexpr Duration kLongestReading = kAcknowledgementDelay;
 constexpr Duration kLongestUnsent = 400us;
@@ -144,7 +146,8 @@ std::optional<Input> Scheduler::next_input(Instant now) {
   // A starved hub reads for longer, so that its batches grow too.
   round_.is_out_of_time =
       now >= round_.began + kLongestReading + (may_be_late_ && is_starved() ? pause_ : 0ns);
-  if (round_.is_out_of_time || round_.bytes >= kLongestRound) return std::nullopt;
+  if (round_.is_out_of_time || round_.bytes >= (round_.has_read_tun ? kLongestEdgeRound : kLongestRound))
+    return std::nullopt;
   // One that is not ready saves nothing up.
   const Duration level = served_[next];
   for (Duration& served : served_) served = std::max(served - level, 0ns);
@@ -169,6 +172,7 @@ void Scheduler::note_read(Duration waited, bool has_more, Instant now, std::uint
   input == Input::kTun ? queue.note_unstamped_read(waited, has_more, now)
                        : queue.note_read(waited, has_more, now);
   ready_[raw(input)] = has_more;
+  round_.has_read_tun |= input == Input::kTun;
   if (input < Input::kAccessPort) return;
   // The next round begins with a read, or it could not learn of room.
   const bool is_closed = (round_.refused += refused) > most_refused_;

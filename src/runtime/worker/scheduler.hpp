@@ -110,6 +110,7 @@ class Scheduler {
     std::uint64_t refused = 0;
     bool has_data = false;  // Reports do not count, since an idle link has them too.
     bool is_out_of_time = false;
+    bool has_read_tun = false;
     bool left_customers_unread = false;
   } round_;
   Instant last_round_ended_;
