@@ -60,6 +60,33 @@ On a quiet Zen 3, in Gbit/s and then median ms, over nine runs with no fibre and
 
 So four long streams pay for the shorter queue with all that frames had gained them. The last row would halve the round trip, but has not been tried over fibre.
 
+## Shorter rounds
+
+The constants had not halved the round trip, since they were not its floor. The device's queue counts as standing only until it is next empty, and a round of 2 MiB empties it. So TCP keeps about two rounds waiting, whatever it is told.
+On a quiet Zen 3, medians of 10 to 18 runs, in two series:
+
+| | Gbit/s, median and mean | Round trip, ms |
+| --- | --- | --- |
+| 0.10.0 | 6.6, 6.6 | 9.4 |
+| Rounds of 2 MiB | 7.0, 7.2 | 6.4 |
+| That with 0.5 ms allowed and 2 ms excused | 7.1, 7.0 | 5.8 |
+| Rounds of 1 MiB | 6.6, 7.0 | 4.7 |
+| Both | 6.9, 6.9 | 4.6 |
+| Rounds of 512 KiB | 6.2, 6.3 | 3.5 |
+| 0.10.0, in the second series | 6.5, 6.5 | 10.4 |
+| Rounds of 2 MiB | 7.5, 7.1 | 6.6 |
+| **Rounds of 1 MiB if they read the device** | 6.9, 7.0 | 5.1 |
+
+A hub keeps its longer rounds: at 512 KiB it carried about 5% less. Shorter rounds cost TCP, since 32 streams then have windows of hardly more than a frame.
+
+| Second series | 0.10.0 | Now |
+| --- | --- | --- |
+| With segmentation off | 4.0 (3.3-4.9), 9.2 ms | 4.2 (3.5-5.0), 4.8 ms |
+| Over 20 ms of fibre | 5.2 (3.1-6.4), 27.8 ms | 4.7 (2.7-6.9), 23.9 ms |
+| Four streams over it | 5.8 (3.9-6.8), 24.2 ms | 5.8 (4.2-7.1), 21.9 ms |
+
+So the queue is halved in each. Over fibre the means are 5.0 and 4.8, and with rounds of 2 MiB the first series had 4.9 for both. A loss of a few percent there is neither shown nor excluded.
+
 ## Voice
 
 Voice has its own socket on a link, but shares the device's queue and waits for rounds. So while there is voice, an edge sends every 0.4 ms, and reads up to 128 frames ahead so that voice can pass them.

@@ -14,6 +14,8 @@ Both hold for certain only if the tunnel is never shared.
 | The gathering worker waits for the others | It would hold up its other customers, and could not wait for later routers' workers. Not built. |
 | **Fragments follow their first, and a pair is gathered once several flows send many** | One flow may fragment at any rate, and several at up to 1,600 pieces a second, with nothing reordered. Beyond that the tunnel is reordered once, and is then as in 0.10.0. |
 
+Two more ways round it were given up on paper. Moving each flow at its next pause would leave a busy one losing datagrams for good. Having the egress keep a datagram's first pieces until its last comes would still lose one whenever a worker loses its core between two writes.
+
 That one reordering is new. GRE goes by its key and not by what it carries, since its receiver may expect its order; so one GRE tunnel with one key still has one worker.
 
 ## Figures
