@@ -388,10 +388,10 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [A neighbour that is short of CPU](slow-neighbors.md)
 - [A thread that only says "still here"](stand-in.md)
 - [The queue of a router that TCP keeps busy](standing-queue.md)
-- [Transit, a fifth search](transit-speed.md)
 - [A cold start that fed on itself](starved-cold-start.md)
 - [Staying awake by default](staying-awake.md)
 - [Sharing a tunnel among the workers](steering-tunnels.md)
+- [Transit, a fifth search](transit-speed.md)
 - [A neighbour that ran in turns was taken for a full link](bug-busy-neighbor-taken-for-full-link.md)
 - [Cuts were eight times as slow on a busy host](bug-cuts-slow-on-a-busy-host.md)
 - [Routers short of CPU collapsed](bug-overload-collapse.md)
