@@ -314,9 +314,9 @@ struct LongWayBack : WayBack {
     network.cross_in(one_way);
     const Bytes back = delivered();
     network.deliveries.clear();
-    run_for(1s);
+    run_for(1s / one_way * one_way);
     network.inject(1, back);
-    run_for(4s);
+    run_for(5s);
     return network.deliveries.size();
   }
 };
@@ -326,9 +326,33 @@ TEST_F(LongWayBack, BringsNoCopyThoughItIsLongInFibre) {
   EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), 1U);
 }
 
-TEST_F(WayBack, StillBringsACopyIfItTakesOverASecond) {
-  const std::size_t copies = copies_after(0ms, 1300ms, 0ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copies, 0U), "copies");
+TEST_F(LongWayBack, BringsNoCopyThoughItTakesOverASecond) {
+  EXPECT_EQ(copies_over(900ms), 0U);
+  EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), 1U);
+}
+
+TEST_F(LongWayBack, DropsWhatIsOlderThanTheEgressRemembers) {
+  EXPECT_EQ(copies_over(1600ms), 0U);
+  EXPECT_GT(network.drops(3, PacketDrop::kTooLate), 0U);
+}
+
+TEST_F(WayBack, BringsNoCopyThoughEachOfItsLinksIsSilentInTurn) {
+  for (const Duration silence : {300ms, 500ms, 600ms, 700ms, 750ms}) {
+    network.run_for(4s);
+    EXPECT_THAT(offer(2, packet_between("10.2.0.1", "10.3.0.1")), ElementsAre(3));
+    const Bytes back = delivered();
+    network.deliveries.clear();
+    network.run_for(990ms);
+    for (const int near : {1, 2}) {
+      network.is_cut = [near](int from, int to) { return from + to == 2 * near + 1; };
+      if (near == 1) network.inject(1, back);
+      network.run_for(silence);
+    }
+    network.is_cut = [](int, int) { return false; };
+    network.run_for(1s);
+    EXPECT_EQ(network.deliveries.size(), 0U) << silence / 1ms;
+  }
+  EXPECT_EQ(network.drops(3, PacketDrop::kHandedBack), 5U);
 }
 
 TEST_F(Edge, APacketIsKnownForAboutAsMuchLongerAsItHasWaited) {
@@ -410,14 +434,14 @@ TEST(RecentDeliveries, APacketIsKnownForAsMuchLongerAsTheRoutersInputsLag) {
   }
 }
 
-TEST(RecentDeliveries, OnlyAPacketThatHasWaitedIsKnownForTwoSeconds) {
+TEST(RecentDeliveries, OnlyAPacketThatHasWaitedIsKnownForLonger) {
   RecentDeliveries deliveries(1);
   const Bytes back = with_ttl(packet_from(1, 2), 5);
   deliveries.add(with_ttl(back, 7), false);
-  for (Duration time = RecentDeliveries::kTick; time < 3s; time += RecentDeliveries::kTick) {
+  for (Duration time = RecentDeliveries::kTick; time < 4s; time += RecentDeliveries::kTick) {
     deliveries.age(Instant{time});
-    EXPECT_EQ(deliveries.fall_in_ttl(deliveries.print(back), 0s), time <= 1s ? 2U : 0U) << time / 1ms;
-    EXPECT_EQ(deliveries.fall_in_ttl(deliveries.print(back), 1s), time <= 2s ? 2U : 0U) << time / 1ms;
+    for (const Duration delay : {0s, 1s, 2s})
+      EXPECT_EQ(deliveries.fall_in_ttl(deliveries.print(back), delay), time <= 1s + delay ? 2U : 0U) << time / 1ms;
   }
 }
 

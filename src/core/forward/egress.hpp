@@ -29,12 +29,11 @@ class Egress {
   // False if its segments must be judged one by one.
   bool deliver_whole(const Record& record, const TcpFrame& frame, Arrival arrival);
 
-  // How much longer rule P3 must remember for it. A repair takes a round trip, so half as much again allows
-  // for its link's length.
+  // How much longer rule P3 must remember for it: its age, and something for short waits that nobody counts.
   static Duration delay_of(const RecordHeader& header) {
     if (header.hops == 0) return 0ns;
-    const bool is_unknown = (header.flags & RecordHeader::kDelayed) != 0;
-    return is_unknown ? RecentDeliveries::kLongestDelay : header.waited * RecordHeader::kWaitedUnit * 3 / 2;
+    const Duration waited = header.waited * RecordHeader::kWaitedUnit;
+    return waited + ((header.flags & RecordHeader::kDelayed) != 0 ? 1s : waited / 2);
   }
 
  private:

@@ -77,10 +77,11 @@ class Forwarder::Engine {
     if (!same_reach) review_waits_for_routers();
     review_waiting(links_.now());
     route_returned();
-    held_.sift([this](Record& record, Arrival arrival, Instant /*deadline*/) {
+    held_.sift([this](Record& record, Arrival arrival, Instant deadline) {
       const Decision decision = next_hop_.decide(record);
-      if (decision.drop != PacketDrop::kTrail) conclude(record, arrival, decision);
-      return decision.drop == PacketDrop::kTrail;
+      if (decision.drop == PacketDrop::kTrail) return true;
+      note_hold(record, deadline);
+      return conclude(record, arrival, decision), false;
     });
   }
 
@@ -186,9 +187,13 @@ class Forwarder::Engine {
   }
 
   void note_delays(Record& record, const Crossing& crossing, Duration input_wait) const {
-    if (crossing.is_repair || is_long_in_fibre(record, crossing.port))
-      record.header.flags |= RecordHeader::kDelayed;
-    if (const Duration wait = crossing.repair_delay + input_wait; wait > 0ns) record.header.add_wait(wait);
+    const Duration wait = crossing.repair_delay + input_wait;
+    if (wait > 0ns) record.header.add_wait(wait);
+    if (!crossing.is_repair && !is_long_in_fibre(record, crossing.port)) return;
+    // The wait has counted whole, and so stands for as long again. A loss shows within a round trip.
+    const Duration round_trip = round_trip_by(crossing.port);
+    const Duration rest = round_trip / 2 + (crossing.is_repair ? round_trip + crossing.unseen_delay : 0ns);
+    record.header.add_delay(std::max(rest - wait, Duration{}));
   }
 
   [[gnu::noinline]] void take_frame(Record record, Crossing crossing) {
@@ -263,7 +268,7 @@ class Forwarder::Engine {
     return 1us * links_.figures(port)->gauges(LinkGauge::kRoundTripMicroseconds);
   }
 
-  // Rule P3. No field adds lengths up, so the n-th link may take only an n-th of what the first may.
+  // Rule P3. Short links are not counted, so the n-th may take only an n-th of what the first may.
   bool is_long_in_fibre(const Record& record, PortNumber port) const {
     return record.header.hops * round_trip_by(port) >= kNotableWait;
   }
@@ -446,7 +451,6 @@ class Forwarder::Engine {
   // Rule M7. If there is no room, all that wait go on, so that this one passes none of them.
   [[gnu::noinline]] bool wait(Record record, Arrival arrival) {
     const Instant deadline = links_.now() + kLongestHold;
-    record.header.flags |= RecordHeader::kDelayed;
     if (!waiting_.add(record, arrival, deadline)) return review_waiting(kNever), false;
     counters_.packets[PacketTotal::kHeld].add();
     waiting_due_ = std::min(waiting_due_, deadline);
@@ -464,10 +468,15 @@ class Forwarder::Engine {
         undo_own_steering(record);
       if (is_steerable(record)) stamp(record);
       if (!may_stay) record.header.flags &= ~RecordHeader::kPatient;
-      if (!may_stay || !must_wait(record, arrival)) return route(record, arrival), false;
+      if (!may_stay || !must_wait(record, arrival))
+        return note_hold(record, deadline), route(record, arrival), false;
       waiting_due_ = std::min(waiting_due_, std::max(deadline, now + kLookInterval));
       return true;
     });
+  }
+
+  void note_hold(Record& record, Instant deadline) const {
+    record.header.add_delay(kLongestHold - std::min(deadline - links_.now(), kLongestHold));
   }
 
   bool is_own_stamp(const Record& record) const { return table_.paths && record.is_stamped_here(); }
@@ -493,7 +502,6 @@ class Forwarder::Engine {
   }
 
   [[gnu::noinline]] bool hold(Record record, Arrival arrival) {
-    record.header.flags |= RecordHeader::kDelayed;
     const bool is_held = held_.add(record, arrival);
     counters_.packets[PacketTotal::kHeld].add(is_held);
     return is_held;

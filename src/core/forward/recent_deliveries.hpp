@@ -32,7 +32,7 @@ class RecentDeliveries {
   static constexpr Duration kTick = 100ms;
   static constexpr std::uint32_t kTicksKept = 10;
   // More, for a packet that says that it has waited in other routers.
-  static constexpr std::uint32_t kTicksForDelays = 10;
+  static constexpr std::uint32_t kTicksForDelays = 20;
   static constexpr Duration kLongestDelay = kTicksForDelays * kTick;
   // The router's inputs drop what has waited longer.
   static constexpr Duration kLongestLag = 1500ms;

@@ -185,8 +185,12 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
   // Voice has a socket of its own.
   if (class_in(header.kind) != TrafficClass::kExpedited)
     lane.grantor.note_wait(context_.now - context_.arrived);
-  const Admission admission{
+  Admission admission{
       .stream = &stream, .repair_delay = *delay, .ecn = heed_ecn(), .counter = counter, .body = body};
+  if (transmission == Transmission::kRepair) {
+    admission.unseen_delay = std::max(stream.missed_by_polls(counter, context_.now) - *delay, Duration{}) +
+                             witness_.recent_silence(context_.now);
+  }
 
   if (&lane != lanes_[0].get()) return admission;
   if (ClassQueue* queue = queues_.find(class_in(header.kind))) {

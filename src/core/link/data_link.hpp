@@ -79,6 +79,7 @@ class DataLink {
     std::uint8_t ecn = 0;  // The outer field, if it is to be heeded.
     std::uint64_t counter = 0;
     ByteView body;  // In plain text, until the worker admits more data.
+    Duration unseen_delay{};
   };
   // Both take a datagram of this session. Data must be on a lane that this worker owns.
   Admission admit_data(const DatagramHeader& header, ByteView datagram);

@@ -58,6 +58,7 @@ class Links {
     const Crossing crossing{
         .port = header.to_port,
         .repair_delay = admission.repair_delay,
+        .unseen_delay = admission.unseen_delay,
         .is_repair = admission.stream->is_latest_a_repair(),
         .has_signal = is_ecn_signal(tos),
         .is_congested = admission.ecn == kCongestionExperienced,

@@ -78,11 +78,16 @@ struct RecordHeader {
   std::uint8_t hops = 0;
   StampPlace stamp;
   std::uint8_t flags = 0;   // Unknown ones are passed on.
-  std::uint8_t waited = 0;  // For repairs, on all its links together.
+  std::uint8_t waited = 0;  // On its whole way. With kDelayed, it may be up to twice as old.
 
   bool is_frame() const { return (flags & kFrame) != 0; }
   void add_wait(Duration wait) {
     waited = std::min<std::int64_t>(waited + wait / kWaitedUnit, kWaitedTooLong);
+  }
+  // Rule P3. Time in fibre and queues counts half, so that it leaves a packet time for its repairs.
+  void add_delay(Duration delay) {
+    flags |= kDelayed;
+    add_wait(delay / 2);
   }
 };
 static_assert(sizeof(RecordHeader) == 14, "copied to and from the wire as it is");

@@ -27,8 +27,11 @@ void InboundStream::note_copy(std::uint64_t counter, Transmission transmission, 
 
 void InboundStream::note_poll(const Poll& poll, Instant now) {
   const std::uint64_t highest = arrivals_.highest();
-  if (const auto ahead = static_cast<std::int32_t>(poll.last_sent.value_or(highest) - highest); ahead > 0)
+  if (const auto ahead = static_cast<std::int32_t>(poll.last_sent.value_or(highest) - highest); ahead > 0) {
+    if (overtaken_ <= highest) std::tie(polled_after_, polled_at_) = std::pair(highest, now);
+    polled_until_ = highest + ahead;
     note_overtaken(highest + ahead);
+  }
   ++answer_.polls_heard;
   if (poll.stamp > answer_.poll.stamp) {
     if (socket_dropped_ >= last_poll_) dropped_here_ += poll.number - answer_.poll.number - 1;

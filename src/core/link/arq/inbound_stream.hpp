@@ -25,6 +25,7 @@ struct StreamProgress {
 struct Crossing {
   PortNumber port{};
   Duration repair_delay{};  // Since it was missed, which after a silence is long after it was first sent.
+  Duration unseen_delay{};  // For a repair: at most how much longer it was awaited than that shows.
   bool is_repair = false;
   // The outer ECN field was CE or ECT(1). The other two say which, unless the link's marks mean nothing.
   bool has_signal = false;
@@ -104,6 +105,10 @@ class InboundStream {
   }
 
   bool is_latest_a_repair() const { return is_latest_a_repair_; }
+  // Since a poll showed that this one was missing, which leaves no gap if nothing later has come.
+  Duration missed_by_polls(std::uint64_t counter, Instant now) const {
+    return counter > polled_after_ && counter <= polled_until_ ? now - polled_at_ : 0ns;
+  }
   std::uint64_t settled() const { return arrivals_.settled(); }
   Instant report_due() const { return report_due_; }
   Acknowledgement describe(Instant now) const {
@@ -147,6 +152,10 @@ class InboundStream {
   std::uint64_t overtaken_ = 0;  // The highest counter that was ever missed.
   Instant last_advance_{};       // When the stream was last known to have come so far.
   Instant last_poll_{};
+  // The last counters that polls have shown to be missing, and since when.
+  std::uint64_t polled_after_ = 0;
+  std::uint64_t polled_until_ = 0;
+  Instant polled_at_{};
   // Gaps are no news while a LAG's members keep overtaking each other (rule L14).
   Instant interleaved_until_{};
   Instant counted_from_{};

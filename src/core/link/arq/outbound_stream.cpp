@@ -48,10 +48,12 @@ ByteView for_each_whole_record(const KeptDatagram& datagram, Visit visit) {
 }
 
 // Rule P3. Only before it first leaves, since a repair must have the same bytes.
-void flag_as_delayed(const KeptDatagram& datagram) {
+void add_delay(const KeptDatagram& datagram, Duration delay) {
   const auto flag = [&](ByteView record) {
     if (record.empty()) return;
-    datagram.bytes[record.data() - datagram.bytes + offsetof(RecordHeader, flags)] |= RecordHeader::kDelayed;
+    auto header = load<RecordHeader>(record.data());
+    header.add_delay(delay);
+    store(datagram.bytes + (record.data() - datagram.bytes), header);
   };
   flag(for_each_whole_record(datagram, flag));
 }
@@ -122,7 +124,8 @@ OutboundStream::Burst OutboundStream::take_burst(
     } else if (datagram.size > burst.segment_size || strand != burst.strand) {
       return burst;
     }
-    if (datagram.attempts == 0 && now - datagram.begun >= kLongWait) flag_as_delayed(datagram);
+    if (datagram.attempts == 0 && now - datagram.begun >= kLongWait)
+      add_delay(datagram, now - datagram.begun);
     seal(counter, datagram);
     if (strand != Strand::kOwn && !delays_) delays_ = std::make_unique<StrandDelays>();
     datagram.port = strand;

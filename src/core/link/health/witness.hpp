@@ -26,9 +26,15 @@ class Witness {
   // Something came over the link at that time, to any worker. That closes the case.
   void note_heard(Instant at) {
     if (at <= heard_) return;
+    if (at - heard_ >= kLongSilence) [[unlikely]]
+      silence_ = {at, std::min(recent_silence(at) + (at - heard_), kSilenceMemory)};
     heard_ = at;
     missed_ = kNever;
     if (case_ && at >= case_->opened) close(at);
+  }
+  // For how long the neighbour was lately not heard. What it sent meanwhile is missed only afterwards.
+  Duration recent_silence(Instant now) const {
+    return now < silence_.first + kSilenceMemory ? silence_.second : 0ns;
   }
 
   // Answers are overdue from `quiet_at` on, which is kNever while that has other explanations. Returns from
@@ -51,6 +57,9 @@ class Witness {
   Instant next_change(Instant quiet_at, Instant now) const;
 
  private:
+  static constexpr Duration kLongSilence = 150ms;  // An idle link is polled more often.
+  static constexpr Duration kSilenceMemory = 1s;   // For so long a datagram is repaired.
+
   static constexpr Duration kMemory = 5s;
 
   struct Case {
@@ -77,6 +86,7 @@ class Witness {
   Instant needed_ = Instant::min();
   Instant in_use_since_{};
   Instant checked_ = Instant::min();
+  std::pair<Instant, Duration> silence_;  // Its end, and its length.
   Instant heard_{};
   Instant last_inquiry_{};
   Instant missed_ = kNever;  // When a report was due that the neighbour named, if nothing has come since.
