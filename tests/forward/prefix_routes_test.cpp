@@ -86,10 +86,28 @@ TEST_F(HostRoutes, AnExpectedOwnersPrefixIsAwaitedUnlessAnotherHasIt) {
   EXPECT_EQ(route("10.0.0.0/8"), (Route{7, RouterId{3}}));
 }
 
+TEST_F(HostRoutes, WhatABorderHasLearntComesBehindBgpsRoutes) {
+  PrefixOwners owners;
+  owners.borders = {RouterId{2}};
+  prefixes = prefixes.with_owners(owners);
+  for (const int owner : {2, 3}) reach(owner, 10);
+  add("10.1.0.0/16", 2, PrefixGroup::kLearnt);
+  add("10.2.0.0/16", 2);
+  add("10.3.0.0/16", 3, PrefixGroup::kLearnt);
+  EXPECT_EQ(route("10.1.0.0/16").value().metric, PrefixRoutes::kStandInMetric);
+  EXPECT_EQ(route("10.2.0.0/16").value().metric, 10U);
+  EXPECT_EQ(route("10.3.0.0/16").value().metric, 10U);
+  routes[2] = {};
+  owners.set_standing(RouterId{2}, {.is_expected = true});
+  prefixes = prefixes.with_owners(owners);
+  EXPECT_EQ(route("10.1.0.0/16"), (Route{PrefixRoutes::kStandInMetric, RouterId::kNone, true}));
+}
+
 struct SteadyHostRoutes : HostRoutes {
   SteadyHostRoutes() {
     add("10.0.0.2/32", 2);
     reach(2, 10);
+    reach(5, 5);
   }
 
   // What the host has after that long, if nothing else changes. 0 for no route.
@@ -189,6 +207,20 @@ TEST_F(SteadyHostRoutes, AnOwnerThatIsCutOffWithNoSilenceGoesSoonUnlessARestartE
     EXPECT_EQ(metric_after(1s), is_restarting ? 10 : 0);
     reach(2, 10);
     EXPECT_EQ(metric_after(0s), 10);
+  }
+}
+
+TEST_F(SteadyHostRoutes, ARouterThatLosesItsLastLinkWaitsOnlyAfterSilenceOrARestart) {
+  routes[5] = {};
+  for (const auto& [was_suspect, is_expected] : {std::pair(true, false), {false, true}, {false, false}}) {
+    set_standing({});
+    reach(2, 10);
+    EXPECT_EQ(metric_after(0s), 10);
+    reach(2, was_suspect ? 10 + kSuspectPenalty : 10);
+    EXPECT_EQ(metric_after(0s), 10);
+    routes[2] = {};
+    set_standing({.is_expected = is_expected});
+    EXPECT_EQ(metric_after(0s), was_suspect || is_expected ? 10 : 0);
   }
 }
 

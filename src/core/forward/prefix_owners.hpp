@@ -66,6 +66,7 @@ class PrefixOwners {
   std::vector<Newcomer> newcomers;
   std::vector<std::uint16_t> turns;  // By router id. Needed only beside newcomers.
   Start start;
+  absl::btree_set<RouterId> borders;
   absl::btree_set<RouterId>
       stopped;  // They have said goodbye. That decides only what their drops are called.
 

@@ -25,6 +25,9 @@ void PrefixRoutes::follow(ForwardingTable table) {
   const ForwardingTable before = std::exchange(table_, std::move(table));
   const PrefixOwners& owners = table_.prefixes->owners();
   has_started_ |= owners.is_settled();
+  is_alone_ = true;
+  for (std::size_t router = 0; is_alone_ && router < table_.routes->size(); ++router)
+    is_alone_ = !can_reach(RouterId(router));
   for (Rank& rank : ranks_) {
     for (auto& [owner, holding] : rank.holdings) {
       const PrefixOwners& earlier = before.prefixes->owners();
@@ -94,7 +97,9 @@ bool PrefixRoutes::is_drained(RouterId router) const {
 std::optional<PrefixRoutes::Route> PrefixRoutes::route_for(const IpPrefix& prefix, bool may_detour) const {
   const PrefixTable::Way way = table_.prefixes->way_to(prefix, table_.routes_to_owners());
   if (!is_wildcard(prefix.address) && !is_routable(prefix.address)) return std::nullopt;
-  if (way.is_awaited && !has_igp_) return Route{.metric = kLastResortMetric, .is_passing = true};
+  const bool stands_in = !has_igp_ && (way.stands_in || prefix.length == 0);
+  if (way.is_awaited && !has_igp_)
+    return Route{.metric = stands_in ? kStandInMetric : kLastResortMetric, .is_passing = true};
   if (way.owner == RouterId::kNone || way.owner == table_.self) return std::nullopt;
   if (!may_detour && is_detour_ && (*is_detour_)(prefix, way.owner)) return std::nullopt;
   // A lossy way stays: the IGP's is no better, and has no repair.
@@ -102,7 +107,8 @@ std::optional<PrefixRoutes::Route> PrefixRoutes::route_for(const IpPrefix& prefi
   if (has_igp_ && (way.is_last_resort || !(is_clean(way.cost) || is_lossy))) return std::nullopt;
   const bool is_passing =
       way.cost >= kSuspectPenalty || table_.prefixes->owners().standing_of(way.owner).groups.starting;
-  return Route{metric_for(way.cost, !is_passing && !is_clean(way.cost)), way.owner, is_passing};
+  return Route{stands_in ? kStandInMetric : metric_for(way.cost, !is_passing && !is_clean(way.cost)),
+               way.owner, is_passing};
 }
 
 }  // namespace plantain

@@ -20,6 +20,8 @@ class PrefixRoutes {
   static constexpr std::uint32_t kLastResortMetric = 4'000'000;
   // FRR reads a metric's highest byte as a distance. This leaves room for what the writers add.
   static constexpr std::uint32_t kHighestMetric = (1 << 24) - 32;
+  // Behind any route of BGP's for the same prefix. FRR reads it as a distance of 254.
+  static constexpr std::uint32_t kStandInMetric = 254U << 24;
 
   struct Route {
     std::uint32_t metric = 0;
@@ -43,6 +45,7 @@ class PrefixRoutes {
   // Until then, a starting router has yet to hear of some prefixes.
   bool has_started() const { return has_started_; }
   bool can_reach(RouterId router) const { return reaches(table_.routes_to_owners(), router); }
+  bool is_alone() const { return is_alone_; }
   bool is_suspect(RouterId router) const;
   // Its prefixes are a last resort, and are all known.
   bool is_drained(RouterId router) const;
@@ -65,6 +68,7 @@ class PrefixRoutes {
 
   bool has_igp_;
   bool has_started_ = false;
+  bool is_alone_ = false;
   ForwardingTable table_;
   std::shared_ptr<const DetourTest> is_detour_;
   std::array<Rank, 2> ranks_;  // Configured, and learnt.

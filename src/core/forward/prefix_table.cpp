@@ -251,11 +251,14 @@ PrefixTable::Way PrefixTable::way_by(const Claim* claim, const RouteTable& route
     const RouterId owner = claim->owner;
     const auto state = owners_->state_of(owner, PrefixGroup{claim->group}, address_of(+claim->key),
                                          can_reach(owner, routes));
-    best.is_awaited |= state == kAwaited && best.owner == RouterId::kNone;
+    const bool stands_in = claim->group != raw(PrefixGroup::kConfigured) && owners_->borders.contains(owner);
+    if (state == kAwaited && best.owner == RouterId::kNone)
+      best = {.is_awaited = true, .stands_in = stands_in};
     if (state > kImpaired) continue;
     if (owner == self_) return {owner};
     const Cost cost = routes[raw(owner)].distance + (state == kActive ? 0 : kLastResortPenalty);
-    if (best.owner == RouterId::kNone || cost <= best.cost) best = {owner, cost, state != kActive};
+    if (best.owner == RouterId::kNone || cost <= best.cost)
+      best = {owner, cost, state != kActive, false, stands_in};
   }
   return best;
 }

@@ -63,6 +63,7 @@ class PrefixTable {
     Cost cost = 0;                // Not clean if the route or the owner is a last resort.
     bool is_last_resort = false;  // The owner.
     bool is_awaited = false;      // There is none, but there will be.
+    bool stands_in = false;       // A border has learnt it, for when BGP's choice fails.
   };
   // To the best owner of exactly this prefix, which is this router if that is one of them.
   Way way_to(const IpPrefix& prefix, const RouteTable& routes) const;

@@ -43,7 +43,10 @@ void SteadyRoutes::review(const IpPrefix& prefix, Instant now) {
     // is leaving.
     const bool is_meant = wanted_.has_started() && wanted_.can_reach(route.owner) &&
                           (!is_single_address(prefix) || wanted_.is_drained(route.owner));
-    const Duration delay = wanted_.can_reach(route.owner) ? kRemovalDelay : kCutOffDelay;
+    // A router that has lost its own last link needs no news of why.
+    const Duration delay = wanted_.can_reach(route.owner) ? kRemovalDelay
+                           : wanted_.is_alone()           ? 0ns
+                                                          : kCutOffDelay;
     if (!is_meant && !has_lasted(prefix, std::nullopt, delay, now)) return;
     routes_.erase(present);
   } else if (wanted->owner != RouterId::kNone && wanted->owner != route.owner) {

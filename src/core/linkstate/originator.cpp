@@ -137,7 +137,7 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
       if (port.standby && part_of(port.number) == part) set_standby(standby, port.number);
     }
     content.set_item(AdvertItem::kStandby, std::move(standby));
-    if (part == 0) set_features(content, kFeatures);
+    if (part == 0) set_features(content, kFeatures | (settings.is_border ? kIsBorder : 0));
     if (part == 0) plantain::set_accusations(content, accusations_);
     announce_prefixes(part, content);
     describe(part, std::move(content));

@@ -87,6 +87,7 @@ struct RouterSettings {
   bool fast_reroute = false;
   std::uint16_t largest_packet = 1500;  // Of its own customers'.
   std::vector<ClassSettings> classes;   // A legacy router ignores them.
+  bool is_border = false;
 
   // The first one signs.
   std::vector<SharedKey> keys_of(const PortSettings& port) const {

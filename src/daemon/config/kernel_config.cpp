@@ -28,6 +28,7 @@ KernelSettings read_kernel_tables(const TomlTable& table, bool has_tun,
 void convert_border(RouterConfig& config) {
   if (config.kernel == KernelSettings{}) return;
   config.kernel = {.install_table = kMainTable};
+  config.router.is_border = true;
   config.capture.destinations.clear();
 }
 

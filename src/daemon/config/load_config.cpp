@@ -225,6 +225,7 @@ void read_kernel(const TomlValue& value, RouterConfig& config) {
   if (const auto number = table.optional("advertise_table"))
     config.advertise_table = number->integer(1, UINT32_MAX);
   config.kernel = read_kernel_tables(table, !config.access.tun.empty(), config.advertise_table);
+  config.router.is_border = config.kernel.is_border();
   for (const char* key : {"advertise_table", "follow_table"}) {
     if (table.has(key) && !config.access.tun_prefixes.empty())
       fail(table, key, "cannot be used together with access.tun_prefixes");

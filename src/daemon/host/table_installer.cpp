@@ -1,5 +1,6 @@
 #include "daemon/host/table_installer.hpp"
 
+#include "daemon/process/keeper.hpp"
 #include "runtime/base/kernel_settings.hpp"
 #include "runtime/fib/capture_lease.hpp"
 
@@ -10,12 +11,12 @@ void TableInstaller::avoid(std::shared_ptr<const DetourTest> is_detour) {
   thread_.wake();
 }
 
-// A border withdraws when the others would give it up.
+// A border that stands still withdraws when the others would give it up. One that has ended does so when its
+// device is closed, since no successor can then save its customers' packets.
 void TableInstaller::guard(RouterId router, Duration dead) {
-  constexpr Duration kDelay = SteadyRoutes::kRemovalDelay;
   sentinel_.guard(
       has_igp_ ? Sentinel::Order{capture_table_of(router), inward_bypass_of(router), CaptureLease::kLength}
-               : Sentinel::Order{kMainTable, 0, dead + kDelay, kDelay});
+               : Sentinel::Order{kMainTable, 0, dead + SteadyRoutes::kRemovalDelay, Keeper::kOthersLast});
 }
 
 // Most forwarding tables differ only in their paths, and wake nobody.

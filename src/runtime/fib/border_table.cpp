@@ -11,8 +11,6 @@ namespace plantain {
 namespace {
 
 constexpr std::size_t kChangesPerStep = 256;
-// Behind any default route of BGP's. FRR reads it as a distance of 254.
-constexpr std::uint32_t kDefaultRouteMetric = 254U << 24;
 constexpr Duration kGatewayInterval = 250ms;
 // Long enough that a busy daemon sees two changes, and not none.
 constexpr Duration kShiftTime = 1s;
@@ -92,18 +90,19 @@ void BorderTable::keep_shift(bool was_flushed, Instant now) {
   routes_.wanted().take_all_again();
 }
 
-// A default route names nobody, so that it does not change with its nearest owner.
+// A stand-in names nobody, so that it does not change with its nearest owner.
 void BorderTable::place(const IpPrefix& prefix, Instant now) {
   const SteadyRoutes::Route* const route = routes_.find(prefix);
   if (installed_.has(prefix) != (route != nullptr))
     route != nullptr ? quick_returns_.note_addition(prefix, now) : quick_returns_.note_removal(prefix, now);
   if (route == nullptr) return installed_.set(prefix, std::nullopt);
-  const bool is_default = prefix.length == 0;
+  const bool stands_in = route->metric >= PrefixRoutes::kStandInMetric;
   installed_.set(
       prefix,
-      WrittenRoute{
-          is_default ? kDefaultRouteMetric : route->metric + metric_shift_ + quick_returns_.is_raised(prefix),
-          device_, gateways_.provide(is_default ? RouterId::kNone : route->owner, prefix.address.family)});
+      WrittenRoute{stands_in ? PrefixRoutes::kStandInMetric
+                             : route->metric + metric_shift_ + quick_returns_.is_raised(prefix),
+                   device_,
+                   gateways_.provide(stands_in ? RouterId::kNone : route->owner, prefix.address.family)});
 }
 
 void fence_single_addresses(int device, const std::function<bool()>& is_called_off) {

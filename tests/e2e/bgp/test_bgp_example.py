@@ -102,7 +102,7 @@ def check_backup_circuit(borders):
 
 def test_the_example_carries_traffic_through_a_failure_of_each_part(borders):
     wait_until_all_is_well(borders)
-    assert sum(entry["prefix_count"] for entry in borders.routers["core"].ask("database")) == 10
+    assert sum(entry["prefix_count"] for entry in borders.routers["core"].ask("database")) == 14
     check_filters(borders)
     check_backup_circuit(borders)
 

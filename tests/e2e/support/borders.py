@@ -15,6 +15,7 @@ SPEAKERS = {"north": 1, "south": 2, "edge": 3}
 # Both upstreams answer for all of the Internet's addresses.
 NEAR_NORTH, NEAR_SOUTH = ("198.51.100.1", "3fff:1::1"), ("198.51.100.129", "3fff:2::1")
 CUSTOMER = ("203.0.113.1", "2001:db8:c::1")
+STAND_IN = 254 << 24  # The metric of the routes that come behind BGP's.
 CIRCUITS = [("north", "upstream1", "first", 16), ("south", "upstream1", "second", 16),
             ("south", "cust1", "customer", 17), ("edge", "cust1", "customer", 17)]
 
@@ -145,13 +146,13 @@ class Borders:
                 if route.get("table", "main") == str(table)]
 
     def installed(self, name):
-        """The metric of each route by the device that the router keeps, but for default routes."""
+        """The metric of each route by the device that the router keeps, but for stand-ins."""
         return sorted((route["dst"], route["metric"]) for route in self.routes(name)
-                      if route.get("protocol") == "112" and "gateway" in route and route["dst"] != "default")
+                      if route.get("protocol") == "112" and "gateway" in route and route["metric"] != STAND_IN)
 
     def watch_routes(self, name):
         """Returns a function that gives the changes to the main table since its last call. It leaves out
-        the flooded default routes, which resolve nothing."""
+        the stand-ins, which resolve nothing."""
         def changes():
             nonlocal marks
             marks += 1
@@ -159,7 +160,8 @@ class Borders:
             wait_for(lambda: self.hosts[name].sh(f"ip route add throw {mark} table 9; ip route flush table 9")
                      or mark in notices.read_text(), "the monitor")
             lines = [line for line in iter(reader.readline, "") if " table " not in line]
-            return [line for line in lines if not re.match("(Deleted )?(fe80::|default .* proto 112)", line)]
+            return [line for line in lines
+                    if not re.match(f"(Deleted )?(fe80::|.* proto 112 metric {STAND_IN})", line)]
 
         notices, marks = self.network.folder / f"{name}.notices", 0
         with open(notices, "w") as file:

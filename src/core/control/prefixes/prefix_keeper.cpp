@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/linkstate/goodbye.hpp"
+#include "core/wire/features.hpp"
 
 namespace plantain {
 namespace {
@@ -104,6 +105,9 @@ void PrefixKeeper::review_owners(PrefixOwners::Start start, Instant now) {
     const PrefixOwners::Standing standing = standing_of(owner);
     if (standing != before.standing_of(owner)) edited().set_standing(owner, standing);
     const Advert* first = database_.find({owner, 0});
+    const bool is_border = first != nullptr && (features_of(*first) & kIsBorder) != 0;
+    if (is_border != before.borders.contains(owner))
+      is_border ? void(edited().borders.insert(owner)) : void(edited().borders.erase(owner));
     // The next life's advertisement comes before its links are up.
     const bool is_coming_back = before.stopped.contains(owner) && !absentees_.can_reach(owner);
     const bool has_stopped =
