@@ -57,10 +57,15 @@ def start_bgp(network, router):
 
 def carry_bgp(network, router):
     marker, file = stock.MARKERS[router + 1], network.frrs[router].folder / "router.toml"
-    file.write_text(f'capture.host_addresses = ["{marker}"]\n'
-                    + file.read_text().replace("prefixes = [", f'prefixes = ["{marker}/32", '))
+    text = file.read_text().replace("prefixes = [", f'prefixes = ["{stock.loopback(router)}/32", ')
+    file.write_text(f'capture.host_addresses = ["{marker}"]\n{text}')
     wait_for(lambda: network.plantain(router, "reload").returncode == 0, "the reload")
     run(network, router, block("The boxes' VXLAN"), id=router + 1)
+
+
+def point_at(network, router, far):
+    run(network, router, block("Each far box"), far=far + 1, far4=stock.loopback(far),
+        far6=f"fd00:10::{far + 1}", **{"as": 64500})
 
 
 def delivers(network):
@@ -99,8 +104,7 @@ def test_bgps_routes_by_a_box_spread_and_fall_back_on_the_igp_unchanged(protocol
         for router in FIRST, SECOND:
             carry_bgp(network, router)
         for router, far in (FIRST, SECOND), (SECOND, FIRST):
-            run(network, router, block("Each far box"), far=far + 1, far4=stock.loopback(far),
-                far6=f"fd00:10::{far + 1}", **{"as": 64500})
+            point_at(network, router, far)
         wait_for(lambda: spreads(network), "both tunnels to carry it", 60)
         assert " dev e" in way_to(STOCK)
 
@@ -119,6 +123,15 @@ def test_bgps_routes_by_a_box_spread_and_fall_back_on_the_igp_unchanged(protocol
                     f"remote {stock.MARKERS[FIRST + 1]} dstport 4789;"
                     "ip address add 10.254.9.9/16 dev forged; ping -c1 -W0.2 10.254.0.1")
         assert "packets 0 " not in run(network, FIRST, "nft list table inet boxes")
+
+        run(network, FIRST, "ip link set boxes down; ip link set boxes up")
+        wait_for(lambda: point_at(network, FIRST, SECOND) or spreads(network), "the page's cure for a bounce")
+
+        network.plantainds[SECOND].terminate()
+        network.plantainds[SECOND].wait()
+        run(network, SECOND, f"ip address del {stock.MARKERS[SECOND + 1]}/32 dev lo")
+        wait_for(lambda: not run(network, FIRST, f"ip route show {stock.MARKERS[SECOND + 1]}"), "the marker to go")
+        wait_for(lambda: delivers(network), "the IGP to carry it to a box that has been taken out")
 
         run(network, SECOND, f"ip address del {stock.loopback(SECOND)}/32 dev lo")
         wait_for(lambda: not way_to(SECOND), "BGP to follow the IGP")
