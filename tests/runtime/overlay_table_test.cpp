@@ -27,10 +27,12 @@ void over_a_thousand_routes(const std::function<void(TableExits&)>& check) {
         " | ip -batch -";
     if (!enter_network_with_mtu(1500) || std::system(fill) != 0)
       GTEST_SKIP() << "needs a network namespace and iproute2";
-    TableExits beneath(100);
+    TableExits beneath(100, 0);
     ASSERT_TRUE(eventually([&] {
-      beneath.update(0);
-      return beneath.exits().size() == 1000;
+      beneath.update();
+      std::vector<IpPrefix> found;
+      beneath.copy().list_within({}, found);
+      return found.size() == 1000;
     }));
     check(beneath);
   }).join();

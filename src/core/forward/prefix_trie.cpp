@@ -376,24 +376,6 @@ bool PrefixTrie<Key>::covers(Key key) const {
 }
 
 template <typename Key>
-bool PrefixTrie<Key>::any_within(const Node& node, Key key, unsigned length, const Test& test) {
-  const Key last = key | ~kMasks<Key>[length];
-  const std::span<const Claim> claims = (node.is_branch() ? node.branch().own : node).claims();
-  auto claim = std::ranges::partition_point(claims, [key](const Claim& each) { return each.key < key; });
-  for (; claim != claims.end() && claim->key <= last; ++claim) {
-    if (claim->length >= length && test(*claim)) return true;
-  }
-  if (!node.is_branch()) return false;
-  const Branch& branch = node.branch();
-  const Key from = std::max(key, branch.base);
-  const Key to = std::min(last, branch.base | ~branch.mask);
-  for (unsigned slot = branch.slot_of(from); from <= to && slot <= branch.slot_of(to); ++slot) {
-    if (any_within((*branch.children)[slot], key, length, test)) return true;
-  }
-  return false;
-}
-
-template <typename Key>
 void PrefixTrie<Key>::find_all(std::span<const Key> keys, const Claim** found) const {
   if (root_.size() <= kMostInCache) {
     for (std::size_t i = 0; i < keys.size(); ++i) found[i] = longest(keys[i], kBits + 1);

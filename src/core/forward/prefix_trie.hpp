@@ -45,11 +45,6 @@ class PrefixTrie {
   // The last claim on the longest prefix that holds `key` and is shorter than `limit`, or null.
   const Claim* find(Key key, unsigned limit = kBits + 1) const;
   bool covers(Key key) const;
-  // Whether any claim on that prefix, or inside it, passes the test.
-  using Test = std::function<bool(const Claim&)>;
-  bool any_within(Key key, unsigned length, const Test& test) const {
-    return any_within(root_, key, length, test);
-  }
   // For up to kLookupBatch keys. They go down a level at a time, so that their cache misses overlap.
   void find_all(std::span<const Key> keys, const Claim** found) const;
 
@@ -92,7 +87,6 @@ class PrefixTrie {
   };
 
   const Claim* longest(Key key, unsigned limit) const;
-  static bool any_within(const Node& node, Key key, unsigned length, const Test& test);
 
   Node root_;
 };

@@ -23,7 +23,7 @@ inline constexpr std::uint32_t kSharesBundles = 1 << 9;
 inline constexpr std::uint32_t kHeedsAccusations = 1 << 10;
 
 // It is a border, so BGP chooses the exit for what it has learnt (rule T11). Only such a router sets it.
-inline constexpr std::uint32_t kIsBorder = 1 << 11;
+inline constexpr std::uint32_t kIsBorder = 1 << 14;
 
 // Of this release.
 inline constexpr std::uint32_t kFeatures = kBaseFeatures | kSharesBundles | kHeedsAccusations;

@@ -3,7 +3,6 @@
 #include <net/if.h>
 #include <netinet/in.h>
 #include <poll.h>
-#include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -11,8 +10,8 @@
 #include <sys/wait.h>
 
 #include <array>
-#include <csignal>
 
+#include "daemon/process/helper_process.hpp"
 #include "runtime/base/capture_settings.hpp"
 #include "runtime/base/kernel_settings.hpp"
 #include "runtime/fib/border_table.hpp"
@@ -139,7 +138,6 @@ StepThread::Rest Sentinel::step() {
   return {Instant::clock::now() + kSignInterval, socket_.get()};
 }
 
-// Signals that are meant for the router, its group or its service must not end it first.
 FileDescriptor Sentinel::start_process() {
   const std::string failure = fmt::format("cannot start {}", kSentinelName);
   std::array<int, 2> ends{};
@@ -147,23 +145,7 @@ FileDescriptor Sentinel::start_process() {
   FileDescriptor own(ends[0]);
   const FileDescriptor far(ends[1]);
   send_sign(own);
-  posix_spawn_file_actions_t files;
-  ::posix_spawn_file_actions_init(&files);
-  ::posix_spawn_file_actions_adddup2(&files, far.get(), STDIN_FILENO);
-  ::posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  sigset_t all;
-  ::sigfillset(&all);
-  posix_spawnattr_t attributes;
-  ::posix_spawnattr_init(&attributes);
-  ::posix_spawnattr_setsigmask(&attributes, &all);
-  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETPGROUP);
-  std::string name(kSentinelName);
-  const std::array<char*, 2> arguments{name.data()};
-  const int error =
-      ::posix_spawn(&process_, "/proc/self/exe", &files, &attributes, arguments.data(), environ);
-  ::posix_spawn_file_actions_destroy(&files);
-  ::posix_spawnattr_destroy(&attributes);
-  if (error != 0) throw std::system_error(error, std::generic_category(), failure);
+  process_ = start_helper(kSentinelName, {far.get(), STDERR_FILENO, STDERR_FILENO});
   return own;
 }
 

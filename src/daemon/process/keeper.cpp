@@ -1,7 +1,6 @@
 #include "daemon/process/keeper.hpp"
 
 #include <poll.h>
-#include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -14,6 +13,8 @@
 #include <cstring>
 #include <fstream>
 #include <optional>
+
+#include "daemon/process/helper_process.hpp"
 
 namespace plantain {
 namespace {
@@ -159,7 +160,7 @@ void Keeper::keep(const std::vector<int>& descriptors) {
   checked(send_descriptors(socket_.get(), descriptors) ? 0 : -1, "cannot reach plantain-keep");
 }
 
-// Signals that are meant for the router or its group must not end it. Nor may it hold the router's log open.
+// It may not hold the router's log open.
 void Keeper::start_process() {
   std::array<int, 2> ends{};
   checked(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), kFailure);
@@ -169,24 +170,7 @@ void Keeper::start_process() {
       checked(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), kFailure));
   checked(at_address(::bind, listener, address_), kFailure + (" at @" + address_));
   checked(::listen(listener.get(), SOMAXCONN), kFailure);
-  posix_spawn_file_actions_t files;
-  ::posix_spawn_file_actions_init(&files);
-  ::posix_spawn_file_actions_adddup2(&files, far.get(), kRouter);
-  ::posix_spawn_file_actions_adddup2(&files, listener.get(), kListener);
-  ::posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO);
-  sigset_t all;
-  ::sigfillset(&all);
-  posix_spawnattr_t attributes;
-  ::posix_spawnattr_init(&attributes);
-  ::posix_spawnattr_setsigmask(&attributes, &all);
-  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSID);
-  std::string name(kKeeperName);
-  const std::array<char*, 2> arguments{name.data()};
-  const int error =
-      ::posix_spawn(&process_, "/proc/self/exe", &files, &attributes, arguments.data(), environ);
-  ::posix_spawn_file_actions_destroy(&files);
-  ::posix_spawnattr_destroy(&attributes);
-  if (error != 0) throw std::system_error(error, std::generic_category(), kFailure);
+  process_ = start_helper(kKeeperName, {far.get(), listener.get()});
   socket_ = std::move(own);
 }
 

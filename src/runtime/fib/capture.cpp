@@ -269,8 +269,8 @@ void prepare_tap(const KernelInterface& device, std::uint32_t group) {
   carry_out(request);
 }
 
-void change_route(int type, const IpPrefix& prefix, std::uint32_t table, const KernelInterface& device) {
-  Request request(type, NLM_F_ACK | (type == RTM_NEWROUTE ? NLM_F_CREATE | NLM_F_REPLACE : 0),
+void put_route(const IpPrefix& prefix, std::uint32_t table, const KernelInterface& device) {
+  Request request(RTM_NEWROUTE, NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE,
                   rtmsg{.rtm_family = number_of(prefix.address.family),
                         .rtm_dst_len = prefix.length,
                         .rtm_protocol = kCaptureProtocol,
@@ -287,22 +287,14 @@ void change_route(int type, const IpPrefix& prefix, std::uint32_t table, const K
 
 // Routes that anyone else has put in the table are left alone.
 void keep_routes(std::set<IpPrefix> wanted, std::uint32_t table, const KernelInterface& device) {
-  std::vector<IpPrefix> stale;
-  Request request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{});
-  require(nla_put_u32(request.message(), RTA_TABLE, table));
-  request.run([&](const nlmsghdr& message) {
-    const auto& header = header_of<rtmsg>(message);
-    const std::optional<IpFamily> family = family_of(header.rtm_family);
-    const Attributes attributes(message, sizeof header);
-    if (!family || header.rtm_protocol != kCaptureProtocol || attributes.word(RTA_TABLE) != table ||
-        int(attributes.word(RTA_OIF)) != device.index) {
-      return;
-    }
-    const IpPrefix prefix{attributes.address(RTA_DST, *family), header.rtm_dst_len};
-    if (wanted.erase(prefix) == 0) stale.push_back(prefix);
-  });
-  for (const IpPrefix& prefix : wanted) change_route(RTM_NEWROUTE, prefix, table, device);
-  for (const IpPrefix& prefix : stale) change_route(RTM_DELROUTE, prefix, table, device);
+  const std::vector<FoundRoute> stale = routers_routes(
+      table,
+      [&](const FoundRoute& found) {
+        return found.route.interface == device.index && wanted.erase(found.prefix) == 0;
+      },
+      RTN_UNICAST);
+  for (const IpPrefix& prefix : wanted) put_route(prefix, table, device);
+  remove_routes(stale);
 }
 
 std::set<IpPrefix> destinations_for(const CaptureSettings& settings, bool has_ipv6) {

@@ -5,8 +5,8 @@
 // so the host's own networks are reached as before. Except beside an IGP they stay when the router ends, so a
 // restart finds them in place.
 //
-// Beside an IGP the router's table is its install_table, and IgpRoutes makes the longest prefix of that and
-// the main one win. A border has its routes in the main table with BGP's, so there the rules let captured
+// Beside an IGP the router's table is its install_table, and InstalledTable makes the longest prefix of that
+// and the main one win. A border has its routes in the main table with BGP's, so there the rules let captured
 // packets take any route, and all others only those that do not lead into the device.
 #pragma once
 

@@ -7,6 +7,8 @@
 namespace plantain {
 namespace {
 
+using Exit = TableExits::Exit;
+
 constexpr std::uint32_t kMetric = 1;
 constexpr std::array kDefaults{IpPrefix{{IpFamily::kV4}}, IpPrefix{{IpFamily::kV6}}};
 
@@ -14,7 +16,7 @@ constexpr std::array kDefaults{IpPrefix{{IpFamily::kV4}}, IpPrefix{{IpFamily::kV
 
 DiscardBypass::DiscardBypass(RouterId router, int device, const std::vector<IpPrefix>& captured)
     : device_(device),
-      main_(kMainTable),
+      main_(kMainTable, device),
       captured_(captured.begin(), captured.end()),
       routes_(inward_bypass_of(router)),
       later_throws_(capture_table_of(router)) {
@@ -23,11 +25,11 @@ DiscardBypass::DiscardBypass(RouterId router, int device, const std::vector<IpPr
 }
 
 void DiscardBypass::update() {
-  std::vector<ExitEditor::Change> changes = main_.update(device_);
+  std::vector<IpPrefix> changes = main_.update();
   if (!has_read_main_) {
     has_read_main_ = main().has_been_read(IpFamily::kV4) && main().has_been_read(IpFamily::kV6);
     if (!has_read_main_) return;
-    changes = {{kDefaults[0]}, {kDefaults[1]}};
+    changes = {kDefaults[0], kDefaults[1]};
   }
   follow(changes);
   routes_.mend();
@@ -36,12 +38,18 @@ void DiscardBypass::update() {
 
 // What lies inside a prefix is placed before it and removed after it, so that the prefix never takes its
 // packets.
-void DiscardBypass::follow(std::span<const ExitEditor::Change> changes) {
+void DiscardBypass::follow(std::span<const IpPrefix> changes) {
   std::vector<IpPrefix> affected;
-  for (const auto& [prefix, exits] : changes) {
-    if (prefix.length != 0 && !routes_.has(prefix) && !is_bypassed(prefix.address.family)) continue;
+  for (const IpPrefix& prefix : changes) {
+    if (prefix.length == 0) {
+      const bool is_ipv6 = prefix.address.family == IpFamily::kV6;
+      const Exit exit = main_.of(prefix);
+      is_bypassed_[is_ipv6] = exit == Exit::kDiscard || (exit == Exit::kOwn && is_ipv6);
+    } else if (!routes_.has(prefix) && !is_bypassed(prefix.address.family)) {
+      continue;
+    }
     affected.push_back(prefix);
-    main_.exits().list_within(prefix, affected);
+    main().list_within(prefix, affected);
   }
   if (affected.empty()) return;
   affected.insert(affected.end(), captured_.begin(), captured_.end());
@@ -53,14 +61,6 @@ void DiscardBypass::follow(std::span<const ExitEditor::Change> changes) {
   for (const IpPrefix& prefix : affected) place(prefix);
 }
 
-bool DiscardBypass::is_bypassed(IpFamily family) {
-  const Exits* const exits = main_.exits().find({family}, 1).exits;
-  if (exits == nullptr) return false;
-  const Exit* const best = std::ranges::find(*exits, IpPrefix{}, &Exit::sources);
-  return best != exits->end() &&
-         (best->kind == Exit::Kind::kDiscard || (best->kind == Exit::Kind::kOwn && family == IpFamily::kV6));
-}
-
 bool DiscardBypass::has_ipv6_default_by_object() {
   const KernelRoutes* const routes = main().routes_at(DumpPosition::of(kDefaults[1]));
   return routes != nullptr &&
@@ -68,11 +68,10 @@ bool DiscardBypass::has_ipv6_default_by_object() {
 }
 
 void DiscardBypass::place(const IpPrefix& prefix) {
-  const ExitTable::Match in_main = main_.exits().find(prefix.address, prefix.length + 1);
   std::optional<WrittenRoute> route;
   if (is_bypassed(prefix.address.family)) {
-    if (in_main.length == prefix.length) route = {.metric = kMetric, .is_throw = true};
-    if (in_main.length == 0 && captured_.contains(prefix)) route = {kMetric, device_};
+    if (main_.of(prefix) != Exit::kNone) route = {.metric = kMetric, .is_throw = true};
+    if (captured_.contains(prefix) && main_.around(prefix).length == 0) route = {kMetric, device_};
   }
   const bool may_be_mistaken = route && route->is_throw && prefix.length > 0 &&
                                prefix.address.family == IpFamily::kV6 && has_ipv6_default_by_object();

@@ -24,8 +24,8 @@ class DiscardBypass {
   TableCopy& main() { return main_.copy(); }
 
  private:
-  void follow(std::span<const ExitEditor::Change> changes);
-  bool is_bypassed(IpFamily family);
+  void follow(std::span<const IpPrefix> changes);
+  bool is_bypassed(IpFamily family) const { return is_bypassed_[family == IpFamily::kV6]; }
   bool has_ipv6_default_by_object();
   void place(const IpPrefix& prefix);
 
@@ -34,6 +34,7 @@ class DiscardBypass {
   std::set<IpPrefix> captured_;
   RouteWriter routes_;
   RouteWriter later_throws_;
+  std::array<bool, 2> is_bypassed_{};
   bool has_read_main_ = false;
 };
 

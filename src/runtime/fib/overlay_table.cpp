@@ -56,7 +56,7 @@ void OverlayTable::end_lingering(Instant now) {
 
 void OverlayTable::place_within(const IpPrefix& outer) {
   std::vector<IpPrefix> inside;
-  beneath_.exits().list_within(outer, inside);
+  beneath_.copy().list_within(outer, inside);
   std::erase(inside, outer);
   if (inside.size() > kFewThrows) return void(unplaced_within_[outer] = std::move(inside));
   for (const IpPrefix& prefix : inside) place(prefix);
@@ -76,13 +76,13 @@ void OverlayTable::place_some() {
   place(outer);
 }
 
-void OverlayTable::follow(std::span<const ExitEditor::Change> changes_beneath) {
+void OverlayTable::follow(std::span<const IpPrefix> changes_beneath) {
   if (routes_.empty() && writer_.written() + writer_.refused() == 0) return;
-  for (const ExitEditor::Change& change : changes_beneath) place(change.prefix);
+  for (const IpPrefix& prefix : changes_beneath) place(prefix);
 }
 
 bool OverlayTable::is_thrown(const IpPrefix& prefix) const {
-  if (beneath_.exits().find(prefix.address, prefix.length + 1).length != prefix.length) return false;
+  if (beneath_.of(prefix) == TableExits::Exit::kNone) return false;
   for (std::uint8_t length = 0; length < prefix.length; ++length) {
     if (routes_.contains({prefix.address.masked(length), length})) return true;
   }

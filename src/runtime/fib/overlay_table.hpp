@@ -17,7 +17,7 @@ class OverlayTable {
   ~OverlayTable();
 
   void set(const IpPrefix& prefix, const std::optional<WrittenRoute>& route);
-  void follow(std::span<const ExitEditor::Change> changes_beneath);
+  void follow(std::span<const IpPrefix> changes_beneath);
   // For when somebody may have removed its routes, since a check of many throws takes long.
   void put_back_routes();
   // Writes a few of the throws that wait, or is as RouteWriter::mend().

@@ -499,6 +499,14 @@ const KernelRoutes* TableCopy::routes_at(const DumpPosition& position) const {
   return found != routes_.end() ? &found->second : nullptr;
 }
 
+void TableCopy::list_within(const IpPrefix& outer, std::vector<IpPrefix>& prefixes) const {
+  for (auto next = routes_.lower_bound({outer.address, INT16_MIN});
+       next != routes_.end() && outer.contains(next->first.address); ++next) {
+    if (const IpPrefix prefix = next->first.prefix(); prefix.length >= outer.length)
+      prefixes.push_back(prefix);
+  }
+}
+
 KernelRoute::NextHops TableCopy::next_hops_of(const KernelRoute& route, IpFamily family) const {
   KernelRoute::NextHops hops = route.next_hops;
   const auto add = [&](const NextHopObject& object, std::uint8_t extra_weight) {

@@ -43,6 +43,8 @@ class TableCopy {
   void touch_ipv6_routes();
 
   const KernelRoutes* routes_at(const DumpPosition& position) const;
+  // Adds those that it has routes for, of the prefix and all inside it. One may come twice.
+  void list_within(const IpPrefix& outer, std::vector<IpPrefix>& prefixes) const;
   Outcome outcome_of(const KernelRoute::NextHop& hop, IpFamily family) const;
   Outcome outcome_of(const KernelRoute& route, IpFamily family) const;
   // Its own, or its object's.

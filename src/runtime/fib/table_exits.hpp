@@ -1,29 +1,40 @@
-// Follows one of the kernel's tables as an ExitTable. A router's own routes are left out.
+// What one of the kernel's tables does with each prefix. A router's own routes are left out.
 #pragma once
 
-#include "runtime/fib/exit_table.hpp"
 #include "runtime/fib/table_copy.hpp"
 
 namespace plantain {
 
 class TableExits {
  public:
-  explicit TableExits(std::uint32_t table) : copy_(table, [](std::optional<TableCopy::Via> /*lost*/) {}) {}
+  enum class Exit : std::uint8_t {
+    kNone,
+    kOwn,      // The host delivers.
+    kDiscard,  // A black hole, or the like.
+    kOther,    // It throws, loses its packets, leads into the device or depends on the source.
+  };
+  struct Match {
+    Exit exit{};
+    std::uint8_t length = 0;
+  };
 
-  // As TableCopy::update(). Returns what it has applied to exits().
-  std::vector<ExitEditor::Change> update(int device);
+  TableExits(std::uint32_t table, int device) : device_(device), copy_(table, [](auto /*lost*/) {}) {
+    copy_.set_own_device(device);
+  }
+
+  // As TableCopy::update(). The answers below may be ahead of what it has told.
+  std::vector<IpPrefix> update();
   TableCopy& copy() { return copy_; }
-  ExitTable& exits() { return editor_.table(); }
+
+  Exit of(const IpPrefix& prefix) const;
+  // Of the longest prefix that holds this one.
+  Match around(const IpPrefix& prefix) const;
 
  private:
-  Exits exits_of(const IpPrefix& prefix) const;
-  bool has_lost_route(const IpPrefix& prefix) const;
-  void add_best(const DumpPosition& position, const IpPrefix& sources, Exits& exits) const;
-  std::optional<Exit::Kind> kind_of(const KernelRoute& route, IpFamily family) const;
+  Exit best_at(const DumpPosition& position) const;
 
+  const int device_;
   TableCopy copy_;
-  ExitEditor editor_;
-  int device_ = 0;
 };
 
 }  // namespace plantain

@@ -3,7 +3,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "common/base/boxed.hpp"
 #include "common/base/bytes.hpp"
 #include "common/base/ip.hpp"
 #include "common/base/time.hpp"
@@ -24,12 +23,6 @@ struct KernelRoute {
     bool operator==(const NextHop&) const = default;
   };
   using NextHops = absl::InlinedVector<NextHop, 1>;
-  struct BySource {
-    IpPrefix sources;
-    std::uint32_t metric = 0;
-
-    bool operator==(const BySource&) const = default;
-  };
 
   std::uint64_t identity = 0;  // A hash of what tells it from others of its prefix and metric.
   Instant expires = kNever;
@@ -44,7 +37,6 @@ struct KernelRoute {
   bool is_written_by_router : 1 = false;
   bool shares_load = false;  // IPv6 only: with its siblings, which are the others of its metric that do.
   NextHops next_hops;
-  Boxed<BySource> by_source;
 
   bool is_same_as(const KernelRoute& other) const {
     return metric == other.metric && identity == other.identity;

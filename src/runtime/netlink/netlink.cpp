@@ -126,7 +126,6 @@ KernelRoute parse_route(const rtmsg& header, const Attributes& attributes) {
   }
   if (header.rtm_src_len != 0) {
     const IpAddress source = attributes.address(RTA_SRC, IpFamily::kV6);
-    route.by_source = Boxed(KernelRoute::BySource{{source, header.rtm_src_len}, route.metric});
     route.metric = XXH3_64bits_withSeed(source.bytes.data(), source.bytes.size(),
                                         std::uint64_t{route.metric} << 8 | header.rtm_src_len);
     if (header.rtm_src_len == 1) route.source_half = source.bytes[0] == 0 ? 1 : 2;
