@@ -286,6 +286,36 @@ def wait_until_south_goes_by_edge(borders):
              "the customer's routes by edge")
 
 
+def test_a_backup_circuit_takes_over_before_bgp_hears_and_only_then(borders):
+    """South is nearer to both upstreams than edge. Their BGP daemons stand still, and so change nothing."""
+    def by_backup():
+        (circuit,) = json.loads(borders.hosts["south"].sh("ip -json -stats link show cust1"))
+        return circuit["stats64"]["tx"]["packets"]
+
+    def reaches_customer():
+        for upstream in "first", "second":
+            borders.wait_for_delivery(upstream, NEAR_NORTH, CUSTOMER, "customer")
+
+    wait_until_all_is_well(borders)
+    wait_until_south_goes_by_edge(borders)
+    wait_for(lambda: "240.112.0.3" in borders.hosts["north"].sh("ip route show 203.0.113.0/24"), "north too")
+    before = by_backup()
+    for upstream in "first", "second":
+        assert borders.send(upstream, NEAR_NORTH[0], CUSTOMER[0], count=200) == {"customer": 200}
+    assert by_backup() < before + 40
+    for name in "north", "south":
+        for process in borders.speakers[name].processes:
+            process.send_signal(signal.SIGSTOP)
+    try:
+        borders.routers["edge"].kill()
+        reaches_customer()
+        wait_until_south_goes_by_edge(borders)
+    finally:
+        for name in "north", "south":
+            for process in borders.speakers[name].processes:
+                process.send_signal(signal.SIGCONT)
+
+
 def test_bgps_routes_return_after_linux_deletes_them_with_the_devices(borders):
     wait_until_south_goes_by_edge(borders)
     readdress = "ip address del 10.255.0.2/32 dev pl0; ip address add 10.255.0.2/32 dev pl0"
@@ -342,7 +372,6 @@ def test_frr_does_not_take_a_costed_out_border_for_the_nearest(borders):
              "the default route by south")
 
 
-@known_issue("the kernel has only BGP's best routes")
 @pytest.mark.parametrize("borders", [BIRD], ids=["bird"], indirect=True)
 def test_the_default_source_check_admits_a_customer_at_its_backup_circuit(borders):
     """Edge has no default route of its own, which would admit everything."""
@@ -355,7 +384,7 @@ def test_the_default_source_check_admits_a_customer_at_its_backup_circuit(border
     wait_until_all_is_well(borders)
     borders.edit("edge", 'source_check = "off"', "")
     borders.routers["edge"].run("reload")
-    expect_owed(borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1), {"first": 40}, {})
+    assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0]) == {"first": 40}
 
 
 def test_bgp_turns_away_from_a_border_that_is_stopped_for_good_while_it_still_forwards(borders):
