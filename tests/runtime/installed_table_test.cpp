@@ -16,7 +16,7 @@ TEST(BorderTable, GivesARouteThatReturnsAtOnceAnotherMetricForAWhile) {
     ForwardingTable forwarding{.self = RouterId{1}};
     forwarding.routes =
         std::make_shared<RouteTable>(RouteTable{{}, {}, {.port = PortNumber{1}, .distance = 10}});
-    BorderTable table(::if_nametoindex("pl0"));
+    BorderTable table(RouterId{1}, ::if_nametoindex("pl0"));
     const auto metric_with = [&](std::size_t claims) {
       const std::vector<OwnedPrefix> prefixes(claims, {{{IpFamily::kV4, {10}}, 8}, RouterId{2}});
       forwarding.prefixes = std::make_shared<PrefixTable>(prefixes, forwarding.self);

@@ -84,6 +84,11 @@ void PrefixRoutes::take_all_again() {
   }
 }
 
+bool PrefixRoutes::is_configured(const IpPrefix& prefix, RouterId owner) const {
+  const auto found = ranks_[0].holdings.find(owner);
+  return found != ranks_[0].holdings.end() && found->second.prefixes.contains(prefix);
+}
+
 bool PrefixRoutes::is_suspect(RouterId router) const {
   return distance_to(router, table_) >= kSuspectPenalty;
 }

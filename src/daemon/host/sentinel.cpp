@@ -55,11 +55,11 @@ bool hears_router_within(std::chrono::milliseconds time) {
 }
 
 void withdraw(const SignOfLife& last, const std::function<bool()>& is_called_off) {
-  if (last.order.installed == kMainTable)
-    return fence_single_addresses(static_cast<int>(last.device), is_called_off);
-  for (const std::uint32_t table : {last.order.installed, last.order.bypass}) {
-    if (table != 0) remove_routers_routes_by(static_cast<int>(last.device), table, is_called_off);
-  }
+  const RouterId router = last.order.router;
+  const int device = static_cast<int>(last.device);
+  if (last.order.is_border) return fence_single_addresses(router, device, is_called_off);
+  for (const std::uint32_t table : {capture_table_of(router), inward_bypass_of(router)})
+    remove_routers_routes_by(device, table, is_called_off);
 }
 
 // The backstop of docs/bgp.md ends a border's iBGP sessions when its host sends nothing with the links' mark.
@@ -82,7 +82,7 @@ SignOfLife watch_until_router_ends() {
       if (::recv(STDIN_FILENO, &last, sizeof last, 0) <= 0) return last;
       silence = {};
     } else if (silence < last.order.patience) {
-      if (last.order.installed == kMainTable) hold_off_backstop();
+      if (last.order.is_border) hold_off_backstop();
       if ((silence += kSignInterval) < last.order.patience) continue;
       withdraw(last, [] { return hears_router_within(0ms); });
       ::send(STDIN_FILENO, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -96,13 +96,15 @@ SignOfLife watch_until_router_ends() {
 int run_sentinel() try {
   ::prctl(PR_SET_NAME, kSentinelName.data());
   const SignOfLife last = watch_until_router_ends();
-  if (last.order.installed == kMainTable) hold_off_backstop();
+  if (last.order.is_border) hold_off_backstop();
   const auto has_router = [&] { return bool(presence_socket(last.device_name.data(), ::connect)); };
   if (!wait_for(std::not_fn(has_router), kLongestExit) || wait_for(has_router, last.order.grace)) return 0;
   withdraw(last, has_router);
-  if (last.order.bypass != 0)
-    remove_routes(routers_routes(last.order.bypass, [](const FoundRoute& /*found*/) { return true; }),
-                  has_router);
+  // The bypass may have more throws than a router has time to remove as it ends.
+  if (!last.order.is_border)
+    remove_routes(
+        routers_routes(inward_bypass_of(last.order.router), [](const FoundRoute& /*found*/) { return true; }),
+        has_router);
   return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s: %s\n", kSentinelName.data(), error.what());

@@ -6,6 +6,7 @@
 #include <sys/types.h>
 
 #include "common/base/file_descriptor.hpp"
+#include "common/base/ids.hpp"
 #include "daemon/process/step_thread.hpp"
 #include "runtime/tun/tun_device.hpp"
 
@@ -20,11 +21,10 @@ int run_sentinel();
 class Sentinel {
  public:
   struct Order {
-    // Tables, or 0 for none.
-    std::uint32_t installed = 0;
-    std::uint32_t bypass = 0;  // It may have more throws than a router has time to remove as it ends.
-    Duration patience{};       // With a router that stands still,
-    Duration grace{};          // and for the successor of one that has ended.
+    RouterId router{};       // None until there is an order.
+    bool is_border = false;  // Otherwise it is beside an IGP.
+    Duration patience{};     // With a router that stands still,
+    Duration grace{};        // and for the successor of one that has ended.
   };
 
   // `routes_removed` is called on a thread of its own, in a router that has stood still.

@@ -1,7 +1,6 @@
 #include "daemon/host/table_installer.hpp"
 
 #include "daemon/process/keeper.hpp"
-#include "runtime/base/kernel_settings.hpp"
 #include "runtime/fib/capture_lease.hpp"
 
 namespace plantain {
@@ -15,8 +14,8 @@ void TableInstaller::avoid(std::shared_ptr<const DetourTest> is_detour) {
 // device is closed, since no successor can then save its customers' packets.
 void TableInstaller::guard(RouterId router, Duration dead) {
   sentinel_.guard(
-      has_igp_ ? Sentinel::Order{capture_table_of(router), inward_bypass_of(router), CaptureLease::kLength}
-               : Sentinel::Order{kMainTable, 0, dead + SteadyRoutes::kRemovalDelay, Keeper::kOthersLast});
+      has_igp_ ? Sentinel::Order{router, false, CaptureLease::kLength}
+               : Sentinel::Order{router, true, dead + SteadyRoutes::kRemovalDelay, Keeper::kOthersLast});
 }
 
 // Most forwarding tables differ only in their paths, and wake nobody.
@@ -41,7 +40,7 @@ void TableInstaller::leave() {
 
 StepThread::Rest TableInstaller::step() {
   if (is_leaving_) {
-    if (beside_bgp_) fence_single_addresses(device_index_, [] { return false; });
+    if (beside_bgp_) fence_single_addresses(order_.forwarding.self, device_index_, [] { return false; });
     beside_bgp_.reset();
     return {};
   }
@@ -59,7 +58,8 @@ StepThread::Rest TableInstaller::step() {
     return {};
   }
   const bool is_new = !beside_igp_ && !beside_bgp_;
-  if (!has_igp_) return keep(is_new ? beside_bgp_.emplace(index) : *beside_bgp_, is_new || news);
+  if (!has_igp_)
+    return keep(is_new ? beside_bgp_.emplace(order_.forwarding.self, index) : *beside_bgp_, is_new || news);
   if (is_new) beside_igp_.emplace(order_.forwarding.self, index);
   beside_igp_->avoid(is_detour_);
   return keep(*beside_igp_, is_new || news);

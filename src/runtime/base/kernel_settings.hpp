@@ -15,6 +15,9 @@ constexpr bool is_routers_table(std::uint32_t table) {
   return table >= kFirstRoutersTable && table <= kLastRoutersTable;
 }
 constexpr std::uint32_t capture_table_of(RouterId router) { return kFirstRoutersTable + raw(router); }
+// A border's copies of the routes that resolve BGP's next hops. No rule leads there. BIRD misses notices
+// while it writes a full table, and can read so small a one each second.
+constexpr std::uint32_t next_hop_table_of(RouterId router) { return 2 * kFirstRoutersTable + raw(router); }
 // Far from the numbers that operators give their tables.
 constexpr std::uint32_t inward_bypass_of(RouterId router) { return 1'120'100'000 + raw(router); }
 constexpr bool is_table_of(RouterId router, std::uint32_t table) {

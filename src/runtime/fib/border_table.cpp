@@ -18,11 +18,9 @@ constexpr Duration kShiftTimeAfterFlush = 10s;
 constexpr Duration kLongestWaitForBgp = 300s;
 constexpr std::uint32_t kShifts = 4;
 
-std::vector<FoundRoute> routes_by(int device, const RouteTest& is_picked) {
+std::vector<FoundRoute> routes_by(int device, std::uint32_t table) {
   return routers_routes(
-      kMainTable,
-      [&](const FoundRoute& found) { return found.route.interface == device && is_picked(found); },
-      RTN_UNICAST);
+      table, [&](const FoundRoute& found) { return found.route.interface == device; }, RTN_UNICAST);
 }
 
 bool has_others_ipv4_route(int device) {
@@ -38,16 +36,22 @@ bool has_others_ipv4_route(int device) {
 
 }  // namespace
 
-BorderTable::BorderTable(int device)
-    : device_(device), gateways_(device), installed_(kMainTable, device), flushes_(device) {
+BorderTable::BorderTable(RouterId router, int device)
+    : device_(device),
+      gateways_(device),
+      installed_(kMainTable, device),
+      next_hops_(next_hop_table_of(router), device),
+      flushes_(device) {
   installed_.share_table();
   const Instant now = Instant::clock::now();
-  for (const auto& [table, prefix, route] :
-       routes_by(device, [](const FoundRoute& /*found*/) { return true; })) {
+  for (const auto& [table, prefix, route] : routes_by(device, kMainTable)) {
     const RouterId owner = router_named_by(route.gateway);
     gateways_.provide(owner, prefix.address.family);
     routes_.adopt(prefix, {route.metric, owner}, now);
     installed_.adopt(prefix, route);
+  }
+  for (const auto& [table, prefix, route] : routes_by(device, next_hop_table_of(router))) {
+    if (installed_.has(prefix)) next_hops_.adopt(prefix, route);
   }
 }
 
@@ -65,15 +69,15 @@ Instant BorderTable::step() {
   is_behind_ = changed.size() >= kChangesPerStep;
   if (is_behind_) return now;
   // A check would remove the fences of an earlier life before their routes are back.
-  return std::min({routes_.wanted().has_started() ? installed_.mend() : kNever, routes_.next_change(),
-                   mend_gateways_at_, shifted_until_, quick_returns_.next_end()});
+  return std::min({routes_.wanted().has_started() ? std::min(installed_.mend(), next_hops_.mend()) : kNever,
+                   routes_.next_change(), mend_gateways_at_, shifted_until_, quick_returns_.next_end()});
 }
 
 // A flush takes BGP's routes too. FRR writes those again only if their next hop changes, so the metrics do
 // for a while, and until it has: a zebra that stands still would see no change that has ended.
 void BorderTable::keep_shift(bool was_flushed, Instant now) {
   if (installed_.take_loss() || was_flushed) {
-    installed_.check_now();
+    check_now();
     if (was_flushed) awaits_bgp_until_ = now + kLongestWaitForBgp;
     shifted_until_ = std::max(now + (was_flushed ? kShiftTimeAfterFlush : kShiftTime),
                               metric_shift_ != 0 ? shifted_until_ : now);
@@ -95,23 +99,28 @@ void BorderTable::place(const IpPrefix& prefix, Instant now) {
   const SteadyRoutes::Route* const route = routes_.find(prefix);
   if (installed_.has(prefix) != (route != nullptr))
     route != nullptr ? quick_returns_.note_addition(prefix, now) : quick_returns_.note_removal(prefix, now);
-  if (route == nullptr) return installed_.set(prefix, std::nullopt);
-  const bool stands_in = route->metric >= PrefixRoutes::kStandInMetric;
-  installed_.set(
-      prefix,
-      WrittenRoute{stands_in ? PrefixRoutes::kStandInMetric
-                             : route->metric + metric_shift_ + quick_returns_.is_raised(prefix),
-                   device_,
-                   gateways_.provide(stands_in ? RouterId::kNone : route->owner, prefix.address.family)});
+  std::optional<WrittenRoute> written;
+  bool resolves = false;
+  if (route != nullptr && route->metric >= PrefixRoutes::kStandInMetric) {
+    written = {PrefixRoutes::kStandInMetric, device_,
+               gateways_.provide(RouterId::kNone, prefix.address.family)};
+  } else if (route != nullptr) {
+    written = {route->metric + metric_shift_ + quick_returns_.is_raised(prefix), device_,
+               gateways_.provide(route->owner, prefix.address.family)};
+    resolves = next_hops_.has(prefix) || routes_.wanted().is_configured(prefix, route->owner);
+  }
+  installed_.set(prefix, written);
+  next_hops_.set(prefix, resolves ? written : std::nullopt);
 }
 
-void fence_single_addresses(int device, const std::function<bool()>& is_called_off) {
-  const std::vector<FoundRoute> singles = routes_by(
-      device, [](const FoundRoute& found) { return found.prefix.length == found.prefix.address.bits(); });
-  for (const FoundRoute& single : singles) {
-    if (is_called_off()) return;
-    try_to_add_route(kMainTable, single.prefix, {kFenceMetric});
-    remove_routes({single});
+void fence_single_addresses(RouterId router, int device, const std::function<bool()>& is_called_off) {
+  for (const std::uint32_t table : {next_hop_table_of(router), kMainTable}) {
+    for (const FoundRoute& found : routes_by(device, table)) {
+      if (found.prefix.length != found.prefix.address.bits()) continue;
+      if (is_called_off()) return;
+      try_to_add_route(table, found.prefix, {kFenceMetric});
+      remove_routes({found});
+    }
   }
 }
 

@@ -14,12 +14,18 @@ namespace plantain {
 // As InstalledTable.
 class BorderTable {
  public:
-  explicit BorderTable(int device);
+  BorderTable(RouterId router, int device);
   BorderTable(const BorderTable&) = delete;
-  ~BorderTable() { installed_.abandon(); }
+  ~BorderTable() {
+    installed_.abandon();
+    next_hops_.abandon();
+  }
 
   void follow(const ForwardingTable& forwarding) { routes_.wanted().follow(forwarding); }
-  void check_now() { installed_.check_now(); }
+  void check_now() {
+    installed_.check_now();
+    next_hops_.check_now();
+  }
   Instant step();
   int descriptor() const { return flushes_.descriptor(); }
 
@@ -34,6 +40,7 @@ class BorderTable {
   SteadyRoutes routes_;
   Gateways gateways_;
   RouteWriter installed_;
+  RouteWriter next_hops_;
   DeviceFlushes flushes_;
   QuickReturns quick_returns_;
   Instant mend_gateways_at_{};
@@ -46,6 +53,6 @@ class BorderTable {
 
 // For a border whose router is away: BGP loses its next hops, and the networks stay, so that no packet for
 // either takes a shorter route.
-void fence_single_addresses(int device, const std::function<bool()>& is_called_off);
+void fence_single_addresses(RouterId router, int device, const std::function<bool()>& is_called_off);
 
 }  // namespace plantain

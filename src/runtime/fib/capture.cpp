@@ -327,6 +327,7 @@ void Capture::remove_stray_routes(int device) const {
       return tables_.is_border() && (is_by_device || found.route.is_throw);
     if (found.table == capture_table_of(router_))
       return found.route.is_throw ? tables_.install_table.has_value() : !is_by_device;
+    if (found.table == next_hop_table_of(router_) && tables_.is_border()) return false;
     return found.table != tables_.install_table &&
            (is_by_device || found.route == WrittenRoute{kFenceMetric});
   }));

@@ -316,6 +316,21 @@ def test_a_backup_circuit_takes_over_before_bgp_hears_and_only_then(borders):
                 process.send_signal(signal.SIGCONT)
 
 
+@pytest.mark.parametrize("borders", [BIRD], ids=["bird"], indirect=True)
+def test_bird_hears_of_a_cut_though_it_misses_the_notice(borders):
+    """As while it writes a full table. Its next scan of the main table is a minute after its start."""
+    south, (bird,) = borders.hosts["south"], borders.speakers["south"].processes
+    wait_until_south_goes_by_edge(borders)
+    bird.send_signal(signal.SIGSTOP)
+    try:
+        south.sh("seq -f 'route add blackhole fd99::%g table 9' 9999 | ip -batch -")
+        borders.hosts["edge"].sh("ip link set ec down; ip link set es down")
+        wait_for(lambda: "10.255.0.3" not in dict(borders.installed("south")), "edge's route to go")
+    finally:
+        bird.send_signal(signal.SIGCONT)
+    wait_for(lambda: "cust1" in south.sh("ip route show 203.0.113.0/24"), "BIRD to turn", timeout=15)
+
+
 def test_bgps_routes_return_after_linux_deletes_them_with_the_devices(borders):
     wait_until_south_goes_by_edge(borders)
     readdress = "ip address del 10.255.0.2/32 dev pl0; ip address add 10.255.0.2/32 dev pl0"

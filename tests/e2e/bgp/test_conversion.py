@@ -76,4 +76,4 @@ def test_old_and_new_borders_carry_traffic_and_fail_over_together(network, relea
         wait_until_all_is_well(borders)
         tables = {line.split(" table ")[1].split()[0] for line in
                   borders.hosts[name].sh("ip route show table all").splitlines() if " table " in line}
-        assert tables <= {"local", "103", str(100_000 + SPEAKERS[name])}
+        assert tables <= {"local", "103", *(str(first + SPEAKERS[name]) for first in (100_000, 200_000))}
