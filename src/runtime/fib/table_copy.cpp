@@ -286,14 +286,13 @@ void TableCopy::read_objects() {
   are_objects_stale_ = !found.is_whole;
   if (!found.is_whole) found.by_id.merge(objects_);
   const auto before = std::exchange(objects_, std::move(found.by_id));
-  const auto has_changed = [&](const auto& entry) {
-    const std::uint32_t id = entry.first;
+  const auto has_changed = [&](std::uint32_t id) {
     return !before.contains(id) || !objects_.contains(id) || before.at(id) != objects_.at(id);
   };
   for (const auto& entry : before) {
     if (!objects_.contains(entry.first)) {
       lose_object(entry.first);
-    } else if (has_changed(entry) || std::ranges::any_of(entry.second.members, has_changed)) {
+    } else if (has_changed(entry.first) || std::ranges::any_of(entry.second.members, has_changed)) {
       touch_users_of(-Via{entry.first});
     }
   }
@@ -438,7 +437,7 @@ TableCopy::Outcome TableCopy::outcome_of(int interface, bool needs_ipv6) const {
 TableCopy::Outcome TableCopy::outcome_of(const NextHopObject& object) const {
   if (object.is_black_hole) return Outcome::kBlackHoleObject;
   Outcome outcome = outcome_of(object.interface, object.is_ipv6);
-  for (const auto& [id, weight] : object.members) {
+  for (const std::uint32_t id : object.members) {
     if (const auto member = objects_.find(id); member != objects_.end() && member->second.members.empty())
       outcome = std::max(outcome, outcome_of(member->second));
   }
@@ -505,24 +504,6 @@ void TableCopy::list_within(const IpPrefix& outer, std::vector<IpPrefix>& prefix
     if (const IpPrefix prefix = next->first.prefix(); prefix.length >= outer.length)
       prefixes.push_back(prefix);
   }
-}
-
-KernelRoute::NextHops TableCopy::next_hops_of(const KernelRoute& route, IpFamily family) const {
-  KernelRoute::NextHops hops = route.next_hops;
-  const auto add = [&](const NextHopObject& object, std::uint8_t extra_weight) {
-    if (object.interface == 0) return;
-    hops.push_back({.interface = object.interface,
-                    .gateway = object.gateway,
-                    .extra_weight = extra_weight,
-                    .has_ipv6_gateway = object.is_ipv6 && family == IpFamily::kV4});
-  };
-  if (const auto object = objects_.find(route.object); object != objects_.end()) {
-    add(object->second, 0);
-    for (const auto& [id, weight] : object->second.members) {
-      if (const auto member = objects_.find(id); member != objects_.end()) add(member->second, weight);
-    }
-  }
-  return hops;
 }
 
 // The latest first, so that no route is found gone before the one that replaced it is reported.

@@ -47,8 +47,6 @@ class TableCopy {
   void list_within(const IpPrefix& outer, std::vector<IpPrefix>& prefixes) const;
   Outcome outcome_of(const KernelRoute::NextHop& hop, IpFamily family) const;
   Outcome outcome_of(const KernelRoute& route, IpFamily family) const;
-  // Its own, or its object's.
-  KernelRoute::NextHops next_hops_of(const KernelRoute& route, IpFamily family) const;
   bool has_users(Via via, std::size_t count) const;
   bool is_working(Via via) const;
 

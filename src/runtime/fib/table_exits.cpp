@@ -40,12 +40,10 @@ TableExits::Exit TableExits::best_at(const DumpPosition& position) const {
     return std::tuple(route->metric, -route->preference, route);
   });
   for (const KernelRoute* route : in_order) {
-    if (!route->is_unicast || copy_.outcome_of(*route, family) == kBlackHoleObject)
+    const TableCopy::Outcome outcome = copy_.outcome_of(*route, family);
+    if (outcome == kDelivered) return Exit::kOwn;
+    if (!route->is_unicast || outcome == kBlackHoleObject)
       return route->is_throw ? Exit::kOther : Exit::kDiscard;
-    for (const KernelRoute::NextHop& hop : copy_.next_hops_of(*route, family)) {
-      if (hop.interface == device_) return Exit::kOther;
-      if (copy_.outcome_of(hop, family) == kDelivered) return Exit::kOwn;
-    }
   }
   // The host still uses a route that only loses its packets.
   return in_order.empty() ? Exit::kNone : Exit::kOther;

@@ -18,7 +18,7 @@ class TableExits {
     std::uint8_t length = 0;
   };
 
-  TableExits(std::uint32_t table, int device) : device_(device), copy_(table, [](auto /*lost*/) {}) {
+  TableExits(std::uint32_t table, int device) : copy_(table, [](auto /*lost*/) {}) {
     copy_.set_own_device(device);
   }
 
@@ -33,7 +33,6 @@ class TableExits {
  private:
   Exit best_at(const DumpPosition& position) const;
 
-  const int device_;
   TableCopy copy_;
 };
 

@@ -13,8 +13,7 @@ namespace plantain {
 struct KernelRoute {
   struct NextHop {
     int interface = 0;
-    IpAddress gateway;              // 0.0.0.0 for none.
-    std::uint8_t extra_weight = 0;  // Beyond 1.
+    IpAddress gateway;  // 0.0.0.0 for none.
     bool is_dead = false;
     bool is_revived : 1 = false;        // IPv4 only. Linux has missed that its interface has no carrier.
     bool has_ipv6_gateway : 1 = false;  // Though the route is IPv4.

@@ -102,7 +102,6 @@ void add_next_hop(RouteMessage& message, const KernelRoute& route, const rtnexth
   if (hop.rtnh_ifindex == 0) return;
   owner.next_hops.push_back({.interface = hop.rtnh_ifindex,
                              .gateway = gateway_in(attributes, message.prefix.address.family),
-                             .extra_weight = hop.rtnh_hops,
                              .is_dead = v4 && is_dumped && (hop.rtnh_flags & RTNH_F_DEAD) != 0,
                              .has_ipv6_gateway = attributes[RTA_VIA] != nullptr,
                              .is_linkdown = !v4 && (hop.rtnh_flags & RTNH_F_LINKDOWN) != 0});
@@ -288,13 +287,9 @@ NextHopObjects kernel_next_hop_objects() {
     const Attributes attributes(message, sizeof(nhmsg));
     NextHopObject object{int(attributes.word(NHA_OIF)), attributes[NHA_BLACKHOLE] != nullptr,
                          header_of<nhmsg>(message).nh_family == AF_INET6};
-    if (attributes[NHA_GATEWAY] != nullptr)
-      object.gateway = attributes.address(NHA_GATEWAY, object.is_ipv6 ? IpFamily::kV6 : IpFamily::kV4);
     const ByteView group = attributes.bytes(NHA_GROUP);
-    for (std::size_t at = 0; at + sizeof(nexthop_grp) <= group.size(); at += sizeof(nexthop_grp)) {
-      const auto member = load<nexthop_grp>(&group[at]);
-      object.members.emplace_back(member.id, member.weight);
-    }
+    for (std::size_t at = 0; at + sizeof(nexthop_grp) <= group.size(); at += sizeof(nexthop_grp))
+      object.members.push_back(load<nexthop_grp>(&group[at]).id);
     objects.by_id[attributes.word(NHA_ID)] = std::move(object);
   });
   return objects;

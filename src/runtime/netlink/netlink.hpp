@@ -47,9 +47,7 @@ struct NextHopObject {
   int interface = 0;
   bool is_black_hole = false;
   bool is_ipv6 = false;
-  IpAddress gateway;
-  std::vector<std::pair<std::uint32_t, std::uint8_t>>
-      members;  // Of a group: each one's id, and weight beyond 1.
+  std::vector<std::uint32_t> members;  // Of a group.
 
   bool operator==(const NextHopObject&) const = default;
 };
