@@ -212,6 +212,8 @@ Under each subject, decisions come first and then faults (`bug-…`).
 
 - [Meeting BGP in the kernel's tables](bgp-tables.md)
 - [Linux names a border's exits](borders-name-the-egress.md)
+- [A customer's backup circuit is in place beforehand](backup-circuits.md)
+- [BIRD missed a loopback's change while it wrote a full table](bug-bird-misses-a-second-cut.md)
 - [Leading traffic into the device by rule](capture-by-rule.md)
 - [What the host does with a prefix that is not installed](held-prefixes.md)
 - [Advertising only what the host can deliver](kernel-routes.md)

@@ -79,7 +79,7 @@ Before the keeper was merged, an exit's restart lost 1 or 2 of 600 fragmented pi
 
 ## What it costs
 
-- A customer's backup circuit takes over 1.9 to 2 s after a crash, since its first router may only be restarting. 0.10.0 took 0.9 to 1.2 s.
+- BGP hears of a crash after 1.9 to 2 s, since the router may only be restarting. 0.10.0 took 0.9 to 1.2 s. So [backup circuits are flooded too](backup-circuits.md).
 - A link whose far end only a shorter route reaches needs that route in the table `default`. The router used to copy hidden routes for it.
 - A dead exit's packets follow the flooded prefixes, and no longer the next route in BGP's table. BIRD and FRR write only their best, so that was nearly always a default route too.
 

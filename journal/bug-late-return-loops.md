@@ -45,3 +45,14 @@ A way back of over a second still brings a copy: `WayBack.StillBringsACopyIfItTa
 | Count fibre and queues in `waited`, and so drop at 1 s | A packet's third repair on a link of 300 ms would come too late. At 20% loss that is 0.8% of packets, where promise 3 allows 0.1%. |
 | Count a repair's whole age | Its sender cannot write that, since a repair must have the same bytes, and its receiver counts only from when it saw the gap. It needs a new field. |
 | Remember for longer | It moves the bound and no more. Each second costs half as much memory again, and refuses honest repeats for that long. |
+
+## Counting the whole age
+
+That was wrong about the first option: fibre need not count as much as a repair. Fibre, a link's queue and a hold now add *half* their time to `waited`, and set the flag. So a flagged record is at most twice as old as it says, and every router, 0.10.0's too, drops it at about 2 s. The egress allows it a second and its `waited`, and remembers for 3 s.
+
+- A wait that has counted whole stands for as long again, so a repair is charged for its link's fibre only beyond that. The third repair on a link of 300 ms counts what it did.
+- A repair cannot carry its age, since it must have the same bytes. Its receiver bounds the time before it saw the gap: a round trip, the link's silence in the last second, and the time since a poll showed the loss.
+- **Not chosen.** Units of 8 ms need a capability, and 0.10.0's egress would allow half the age. Bounding a repair by its own stream's last datagram would drop sparse traffic on two lossy links.
+- **Tests.** `LongWayBack.*` and `WayBack.BringsNoCopyThoughEachOfItsLinksIsSilentInTurn`. They replace an expected failure that let 1.3 s pass unseen by any router.
+- **Cost.** The memory of deliveries is half as large again. A packet that has been 2 s on its way is dropped.
+- **Left.** Routers of 0.10.0 count no fibre or queue, and as an egress remember for 2 s.

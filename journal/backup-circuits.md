@@ -1,0 +1,29 @@
+# A customer's backup circuit is in place beforehand
+
+**Problem.** [Steady routes](borders-name-the-egress.md#steady-routes) keep BGP from hearing of a border's crash for 1.8 s. Exits had flooded default routes to fall back on, but a dual-homed customer had only BGP. It lost 1.9 s at a crash, where 0.10.0 lost 0.9 to 1.2, and 1.1 to 1.8 s in four flaps, where that lost under 0.1.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter delay for all | A stall of 1.2 s must change no route, so it could fall by only 0.3 s. |
+| Neighbours flood "port unreachable", which tells a crash from a stall | It does nothing for a host that dies, and a service manager restarts a process anyway. Not built. |
+| Both borders flood the customer's prefix, as they could already | The installed route then beats BGP's, and the nearest circuit takes the traffic, whichever BGP prefers. |
+| Only the backup floods it, as impaired | The primary must claim it too, or its packets wait for it. |
+| **Both flood it, and what a border floods from `advertise_table` comes behind BGP's routes** | Chosen. Default routes were treated so already. |
+
+A feature bit says that the owner is a border. A mark on each route would have spared a border's other learnt prefixes the change, but FRR can set neither a route's metric nor its protocol.
+Routers of 0.10.0 do not know the bit, so the conversion adds customers last.
+
+That serves packets to the customer. Those from it need its border's own BGP to withdraw, so two waits were cut there:
+
+- The watcher waits for a successor as long as the keeper holds the device: 0.9 s, where it waited 1.5.
+- A router that loses its last link with no silence or restart before removes its routes at once. The 0.3 s are for news of a restart, and such a router has none to wait for. A short flap of a border's only link so rewrites its table, as on 0.10.0.
+
+## Results
+
+The example of `docs/guide/bgp.md`, with default timers and 200 packets a second in each stream. Milliseconds lost, to and from the customer:
+
+RESULTS
+
+A `SIGTERM` with no restart still costs the customer's own packets a second. It cannot be told from the first half of a restart, which must change no route. The packaged unit stops by `SIGINT`.
+
+Both borders now own the customer's prefix, so the default source check admits it at either circuit. That had been a known issue.
