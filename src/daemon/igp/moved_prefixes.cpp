@@ -66,8 +66,8 @@ class MovedPrefixes::Host {
       return std::ranges::any_of(route.next_hops, [this](const auto& hop) { return serves(hop.interface); });
     if (!objects_) objects_ = kernel_next_hop_objects();
     const NextHopObject& object = objects_->by_id[route.object];
-    return serves(object.interface) || std::ranges::any_of(object.members, [this](const auto& member) {
-             return serves(objects_->by_id[member.first].interface);
+    return serves(object.interface) || std::ranges::any_of(object.members, [this](std::uint32_t member) {
+             return serves(objects_->by_id[member].interface);
            });
   }
 
