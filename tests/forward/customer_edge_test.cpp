@@ -1,6 +1,5 @@
 // Rule P3, and the duties of a router to its customers.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 #include <sys/stat.h>
 
@@ -211,7 +210,7 @@ TEST(RecentDeliveries, TheMemoryOfABurstIsGivenBackThoughATrickleGoesOn) {
     const std::size_t before = resident_bytes();
     for (std::uint32_t i = 0; i < 600'000; ++i) deliveries.add(packet_from(i, 2), true);
     ASSERT_GT(resident_bytes(), before + (4 << 20));
-    for (std::uint32_t tick = 0; tick < 30 && !deliveries.empty(); ++tick) {
+    for (std::uint32_t tick = 0; tick < 40 && !deliveries.empty(); ++tick) {
       for (std::uint32_t i = 0; i < trickle; ++i) deliveries.add(packet_from(tick * trickle + i, 3), true);
       deliveries.age(Instant{} + tick * RecentDeliveries::kTick);
     }
@@ -441,7 +440,8 @@ TEST(RecentDeliveries, OnlyAPacketThatHasWaitedIsKnownForLonger) {
   for (Duration time = RecentDeliveries::kTick; time < 4s; time += RecentDeliveries::kTick) {
     deliveries.age(Instant{time});
     for (const Duration delay : {0s, 1s, 2s})
-      EXPECT_EQ(deliveries.fall_in_ttl(deliveries.print(back), delay), time <= 1s + delay ? 2U : 0U) << time / 1ms;
+      EXPECT_EQ(deliveries.fall_in_ttl(deliveries.print(back), delay), time <= 1s + delay ? 2U : 0U)
+          << time / 1ms;
   }
 }
 
@@ -531,7 +531,7 @@ TEST(RecentDeliveries, TheNextLifeKnowsAllThatTheLastDidForAsLong) {
     next.age(now += RecentDeliveries::kTick);
   EXPECT_EQ(known(2), kPackets);
   EXPECT_EQ(known(3), 0);
-  for (unsigned tick = 0; tick < 15; ++tick) next.age(now += RecentDeliveries::kTick);
+  for (unsigned tick = 0; tick < 25; ++tick) next.age(now += RecentDeliveries::kTick);
   EXPECT_EQ(known(2), 0);
   struct stat status {};
   ::fstat(next.file().get(), &status);

@@ -192,8 +192,9 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
   Admission admission{
       .stream = &stream, .repair_delay = *delay, .ecn = heed_ecn(), .counter = counter, .body = body};
   if (transmission == Transmission::kRepair) {
-    admission.unseen_delay = std::max(stream.missed_by_polls(counter, context_.now) - *delay, Duration{}) +
-                             witness_.recent_silence(context_.now);
+    const Duration missed = std::max(stream.missed_by_polls(counter, context_.now), *delay);
+    admission.unseen_delay =
+        missed - *delay + witness_.silence_before(context_.now - missed - monitor_.longest_round_trip());
   }
 
   if (&lane != lanes_[0].get()) return admission;

@@ -366,9 +366,12 @@ def test_bgp_resolves_a_next_hop_that_lies_in_a_network(borders):
 
 @pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
 def test_frrs_aggregates_hide_no_customer(borders):
-    lines = ["configure", "router bgp 64500", "address-family ipv4", "aggregate-address 203.0.112.0/22",
-             "exit", "address-family ipv6", "aggregate-address 2001:db8::/32"]
-    for name in "north", "edge":
+    """FRR 8.4 may make no IPv6 aggregate that it has already heard from a peer, so they differ."""
+    wait_until_all_is_well(borders)
+    for name, more in ("north", 0), ("edge", 1):
+        lines = ["configure", "router bgp 64500", "address-family ipv4",
+                 f"aggregate-address 203.0.112.0/{22 + more}", "exit", "address-family ipv6",
+                 f"aggregate-address 2001:db8::/{32 + more}"]
         borders.speakers[name].vtysh(*(word for line in lines for word in ("-c", line)))
         wait_for(lambda: borders.hosts[name].sh("ip route; ip -6 route").count("blackhole") == 2,
                  "the aggregates")

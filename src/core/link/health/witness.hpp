@@ -26,15 +26,16 @@ class Witness {
   // Something came over the link at that time, to any worker. That closes the case.
   void note_heard(Instant at) {
     if (at <= heard_) return;
-    if (at - heard_ >= kLongSilence) [[unlikely]]
-      silence_ = {at, std::min(recent_silence(at) + (at - heard_), kSilenceMemory)};
+    if (at - heard_ >= kLongSilence && heard_ != Instant{}) [[unlikely]]
+      silence_ = {at, std::min(silence_before(heard_) + (at - heard_), kLongestRepair)};
     heard_ = at;
     missed_ = kNever;
     if (case_ && at >= case_->opened) close(at);
   }
-  // For how long the neighbour was lately not heard. What it sent meanwhile is missed only afterwards.
-  Duration recent_silence(Instant now) const {
-    return now < silence_.first + kSilenceMemory ? silence_.second : 0ns;
+  // For how long the neighbour was not heard just before then. What it sent meanwhile is missed only
+  // afterwards.
+  Duration silence_before(Instant time) const {
+    return time < silence_.first + kLongSilence ? silence_.second : 0ns;
   }
 
   // Answers are overdue from `quiet_at` on, which is kNever while that has other explanations. Returns from
@@ -58,7 +59,7 @@ class Witness {
 
  private:
   static constexpr Duration kLongSilence = 150ms;  // An idle link is polled more often.
-  static constexpr Duration kSilenceMemory = 1s;   // For so long a datagram is repaired.
+  static constexpr Duration kLongestRepair = 1s;
 
   static constexpr Duration kMemory = 5s;
 
