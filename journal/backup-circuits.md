@@ -22,8 +22,17 @@ That serves packets to the customer. Those from it need its border's own BGP to 
 
 The example of `docs/guide/bgp.md`, with default timers and 200 packets a second in each stream. Milliseconds lost, to and from the customer:
 
-RESULTS
+| Edge | 0.10.0 | Steady routes alone | Now |
+| --- | --- | --- | --- |
+| crashes for good | 835 to 975; 15 to 70 | 1,850 to 1,970 at worst | 35 to 155; 930 to 1,015 |
+| gets `SIGTERM`, and stays away | 15 to 130; 45 to 105 | 1,500 at worst | 0 to 60; 1,000 to 1,070 |
+| loses its links four times | under 100 | 1,100 to 1,800 | 10 to 230; 20 to 270 |
+| stalls for 1.2 s | not run | not run | 50 to 65; 1,205 to 1,230 |
+| restarts | 20 to 150; 40 to 110 | 0 | 0; 0 |
 
-A `SIGTERM` with no restart still costs the customer's own packets a second. It cannot be told from the first half of a restart, which must change no route. The packaged unit stops by `SIGINT`.
+Each range covers BIRD and FRR, and both IP versions, in one or two runs on a busy host. The higher figures for flaps are FRR's. The three changes were not timed apart: the flooded routes act on the first figure, and the two waits on the second.
+
+A crash or a `SIGTERM` with no restart still costs the customer's own packets a second. Neither can be told from the first half of a restart, which must change no route. The packaged unit stops by `SIGINT`.
+A border that shares a prefix takes 1.6 s to exit on `SIGTERM`, and not 0.6, since BGP keeps naming it. It forwards meanwhile.
 
 Both borders now own the customer's prefix, so the default source check admits it at either circuit. That had been a known issue.
