@@ -26,9 +26,9 @@ KernelSettings read_kernel_tables(const TomlTable& table, bool has_tun,
 }
 
 void convert_border(RouterConfig& config) {
-  if (config.kernel == KernelSettings{}) return;
+  config.router.is_border = config.kernel != KernelSettings{};
+  if (!config.router.is_border) return;
   config.kernel = {.install_table = kMainTable};
-  config.router.is_border = true;
   config.capture.destinations.clear();
 }
 
