@@ -14,7 +14,7 @@ namespace {
 constexpr IpPrefix kMarkers{{IpFamily::kV4, {10, 255}}, 16};
 
 void make_tunnels(IgpArea area) {
-  mark_borders(area, kMarkers);
+  mark_borders(area, RouterId{1}, kMarkers);
   const IgpMap map(area, kMarkers);
   const std::vector<Tunnel> tunnels = choose_tunnels(map);
   for (const Tunnel& tunnel : tunnels) {

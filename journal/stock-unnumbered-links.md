@@ -16,4 +16,4 @@ A way is sideways only if it arrives from another neighbour. By links, every mem
 
 Tunnels between numbered links are chosen first and alone, since boxes of 0.10.0 must come to the same choice.
 
-**Left.** The IGP chooses the last hop, so fewer pairs have a second path than with addresses. How many fewer has not been measured. `plan --igp` takes all links to be numbered.
+**Left.** The IGP chooses the last hop, so fewer pairs have a second path than with addresses. How many fewer has not been measured.

@@ -40,7 +40,7 @@ TEST(FrrOspf, ReadsLinksLansAndPrefixesOfLivingRouters) {
 
 TEST(Frr, GivesTheAdjacenciesThatAreUpAndHaveIpv4) {
   EXPECT_THAT(kFrrOspf.adjacencies(answering(kOspfNeighbors)),
-              ElementsAre(IgpAdjacency{"10.0.0.2", "e0", prefix("10.0.0.2/32").address}));
+              ElementsAre(IgpAdjacency{"10.0.0.2", "e0", prefix("10.0.0.2/32").address, {}, "area 0.0.0.1"}));
   EXPECT_THAT(kFrrIsis.adjacencies(answering(kIsisNeighbors)),
               ElementsAre(IgpAdjacency{"0000.0000.0007", "e0", prefix("10.0.0.7/32").address, {15}}));
 }
@@ -56,10 +56,10 @@ TEST(FrrOspf, GivesBordersTheirOwnMarkersOnlyIfAllHaveOne) {
         .at(0);
   };
   IgpArea area = read("3600");
-  EXPECT_THAT(mark_borders(area, prefix("10.255.0.0/16")), ElementsAre());
+  EXPECT_THAT(mark_borders(area, RouterId{2}, prefix("10.255.0.0/16")), ElementsAre());
   EXPECT_EQ(area.routers.at(1).prefixes.back().prefix, prefix("10.255.0.2/32"));
   area = read("5");
-  EXPECT_THAT(mark_borders(area, prefix("10.255.0.0/16")), ElementsAre("10.0.0.1"));
+  EXPECT_THAT(mark_borders(area, RouterId{2}, prefix("10.255.0.0/16")), ElementsAre("10.0.0.1"));
   EXPECT_EQ(area.routers.at(1).prefixes.size(), 1U);
 }
 

@@ -79,8 +79,8 @@ inline constexpr std::string_view kOspfSummaries = R"({"summaryLinkStates":{"are
 {"lsaAge":3600,"linkStateId":"10.0.0.0","advertisingRouter":"10.0.0.1","networkMask":8,"tos0Metric":1}]}}})";
 
 inline constexpr std::string_view kOspfNeighbors = R"({"neighbors":{"10.0.0.2":[
-{"nbrState":"Full/-","ifaceAddress":"10.0.0.2","ifaceName":"e0:10.0.0.1"},
-{"nbrState":"Init/-","ifaceAddress":"10.0.0.2","ifaceName":"e1:10.0.0.1"}]}})";
+{"nbrState":"Full/-","ifaceAddress":"10.0.0.2","areaId":"0.0.0.1 [Stub]","ifaceName":"e0"},
+{"nbrState":"Init/-","ifaceAddress":"10.0.0.2","areaId":"0.0.0.0","ifaceName":"e1"}]}})";
 
 // Those of the interfaces and of the neighbours, in one.
 inline constexpr std::string_view kIsisNeighbors = R"(Area core:

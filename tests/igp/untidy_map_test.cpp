@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/igp/area_borders.hpp"
 #include "core/igp/igp_detours.hpp"
 #include "core/igp/link_addresses.hpp"
 #include "core/igp/own_tunnels.hpp"
@@ -26,7 +27,7 @@ struct Twins : testing::Test {
   std::vector<LocalTunnel> tunnels(std::array<const char*, 2> interfaces) const {
     const IgpMap map(area, kPlannedMarkers);
     std::vector<LocalTunnel> all;
-    for (const Tunnel& tunnel : own_tunnels(map, nullptr, {}, router_id(0))) {
+    for (const Tunnel& tunnel : own_tunnels({&map}, {}, router_id(0))) {
       const IpAddress& address = tunnel.ends[0].address.address;
       all.push_back({tunnel, address, interfaces.at(address.bytes[3] / 2)});
     }
@@ -75,10 +76,28 @@ TEST_F(Twins, ALinkThatIsDearerThanTheLanBesideItIsADetour) {
 TEST_F(Twins, APreferredLevelDecidesWhatTheyCross) {
   IgpArea preferred = area;
   preferred.routers[1].name = "other";
+  preferred.kind = AreaKind::kLevelOne;
   const IgpMap level(preferred, kPlannedMarkers);
+  const IgpMap backbone(area, kPlannedMarkers);
   const auto crosses_other = Field(&Tunnel::stock_routers, ElementsAre("other"));
-  EXPECT_THAT(own_tunnels({area, kPlannedMarkers}, &level, {}, router_id(0)),
-              ElementsAre(crosses_other, crosses_other));
+  EXPECT_THAT(own_tunnels({&backbone, &level}, {}, router_id(0)), ElementsAre(crosses_other, crosses_other));
+}
+
+TEST_F(Twins, LevelOneIsPartedOnlyIfItHasAStockBorderAndABoxInside) {
+  area.kind = AreaKind::kLevelOne;
+  const auto boxes_seen_by = [&](RouterIndex router) {
+    IgpArea marked = area;
+    mark_borders(marked, router_id(router), kPlannedMarkers);
+    const IgpMap map(marked, kPlannedMarkers);
+    EXPECT_TRUE(map.upgraded().contains(router_id(router)));
+    return map.upgraded().size();
+  };
+  area.routers[2].is_border = true;
+  EXPECT_EQ(boxes_seen_by(0) + boxes_seen_by(2), 4U);
+  area.routers[1].is_border = true;
+  EXPECT_EQ(boxes_seen_by(0) + boxes_seen_by(2), 2U);
+  area.routers[0].is_border = true;
+  EXPECT_EQ(boxes_seen_by(0) + boxes_seen_by(2), 4U);
 }
 
 TEST(LinksTowardsBoxes, AreAllButThoseToRoutersBehindTheBox) {
@@ -120,7 +139,7 @@ TEST(TunnelsAcrossAnAbsentRouter, KeepEveryRouteAsShortAsTheIgps) {
     const IgpMap rest = map.with_stock(absent);
     std::vector<Tunnel> wanted;
     for (const auto& [id, node] : rest.upgraded())
-      std::ranges::copy(own_tunnels(map, nullptr, absent, id), std::back_inserter(wanted));
+      std::ranges::copy(own_tunnels({&map}, absent, id), std::back_inserter(wanted));
     std::vector<Tunnel> agreed;
     std::ranges::copy_if(wanted, std::back_inserter(agreed), [&](const Tunnel& tunnel) {
       const auto& [near, far] = tunnel.ends;

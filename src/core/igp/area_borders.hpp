@@ -1,13 +1,13 @@
-// Joins OSPF's areas at borders that are upgraded (rule I14). A border's marker is in the backbone, so its
-// other areas see only a summary of it.
+// Joins areas at borders that are upgraded (rule I14). That waits until all of an area's borders are, since
+// tunnels would otherwise draw to some what the IGP sends by others.
 #pragma once
 
+#include "common/base/ids.hpp"
 #include "core/igp/igp_database.hpp"
 
 namespace plantain {
 
-// Gives the area's borders their markers, if all have one. Tunnels would otherwise draw to some borders what
-// the IGP sends by others. Returns the ids of those that have none.
-std::vector<std::string> mark_borders(IgpArea& area, const IpPrefix& markers);
+// Leaves the area with the markers that count for `self`. Returns the borders that keep it from being joined.
+std::vector<std::string> mark_borders(IgpArea& area, RouterId self, const IpPrefix& markers);
 
 }  // namespace plantain

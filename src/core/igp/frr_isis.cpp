@@ -42,8 +42,13 @@ struct Heading {
     const auto from_end = words.rbegin();
     if (!from_end[2].starts_with("0x")) return std::nullopt;
     const std::size_t split = words[0].size() - kFirstLsp.size();
-    return Heading{words[0].substr(0, split),    words[0].substr(split),     from_end[3] + from_end[2],
-                   from_end[1].starts_with('('), from_end[0].ends_with('1'), words[1] == "*"};
+    return Heading{words[0].substr(0, split),
+                   words[0].substr(split),
+                   from_end[3] + from_end[2],
+                   from_end[1].starts_with('('),
+                   from_end[0].ends_with('1'),
+                   from_end[0].starts_with('1'),
+                   words[1] == "*"};
   }
 
   std::string system;  // Its id, or the start of its name.
@@ -51,6 +56,7 @@ struct Heading {
   std::string version;
   bool is_purged = false;
   bool is_overloaded = false;
+  bool is_attached = false;
   bool is_own = false;
 };
 
@@ -183,7 +189,11 @@ std::vector<IgpRouter> living_routers(const std::vector<Lsp>& lsps, SystemIds& i
       continue;
     }
     if (heading.is_own) self = id;
-    if (heading.number == kFirstLsp) joined[id].wide = {id, lsp.wide.name, heading.is_overloaded};
+    if (heading.number == kFirstLsp)
+      joined[id].wide = {.id = id,
+                         .name = lsp.wide.name,
+                         .is_overloaded = heading.is_overloaded,
+                         .is_border = heading.is_attached && !heading.is_overloaded};
     if (!joined.contains(id)) continue;  // No fragment counts without the first.
     add_fragment(lsp.wide, joined[id].wide);
     add_fragment(lsp.narrow, joined[id].narrow);
@@ -267,7 +277,8 @@ std::vector<IgpArea> isis_database(const AskFrr& ask) {
   SystemIds ids(ask("show isis hostname"));
   std::vector<IgpArea> areas;
   for (const auto& [name, lsps] : levels) {
-    areas.push_back({name, living_routers(lsps, ids), name == "Level-1"});
+    areas.push_back(
+        {name, living_routers(lsps, ids), name == "Level-1" ? AreaKind::kLevelOne : AreaKind::kBackbone});
     infer_subnets(areas.back().routers);
     for (IgpRouter& router : areas.back().routers)
       std::erase_if(router.links, [](const IgpLink& link) { return link.cost > kLargestIsisCost; });

@@ -68,6 +68,7 @@ LanMembers read_lans(const json& lsas) {
 
 IgpArea read_area(const std::string& name, const json& lsas) {
   IgpArea area{"area " + printable(name)};
+  if (area.name != kBackbone) area.kind = AreaKind::kOuter;
   for (const json& lsa : lsas) {
     if (has_aged_out(lsa) || !lsa.contains("routerLinks")) continue;
     area.routers.push_back({to_string(address_in(lsa, "advertisingRouter"))});
@@ -109,7 +110,7 @@ void read_summaries(const json& lsas, IgpArea& area) {
     if (router == area.routers.end() || has_aged_out(lsa)) continue;
     router->is_border = true;
     if (lsa.at("tos0Metric") == 0 && lsa.at("networkMask") == kHostLength)
-      router->own_elsewhere.push_back({address_in(lsa, "linkStateId"), kHostLength});
+      router->own_elsewhere.push_back({{address_in(lsa, "linkStateId"), kHostLength}});
   }
 }
 
@@ -124,7 +125,7 @@ std::vector<IgpArea> ospf_database(const AskFrr& ask) {
                   keep_reachable(areas.back().routers, read_lans(lans[name]),
                                  to_string(address_in(all, "routerId")));
                 });
-  const auto is_outer = [](const IgpArea& area) { return area.name != kBackbone; };
+  const auto is_outer = [](const IgpArea& area) { return area.kind == AreaKind::kOuter; };
   if (std::ranges::none_of(areas, is_outer)) return areas;
   for_each_area(ask("show ip ospf database summary json"), "/summaryLinkStates/areas",
                 [&](const std::string& name, const json& lsas, const json& /*all*/) {
@@ -138,12 +139,15 @@ std::vector<IgpAdjacency> ospf_adjacencies(const AskFrr& ask) {
   std::vector<IgpAdjacency> all;
   const auto read = [&](const std::string& id, const json& adjacencies, const json& /*all*/) {
     for (const json& each : adjacencies) {
-      const std::string interface = each.at("ifaceName");  // Such as "eth0:10.0.0.1".
+      const std::string area = each.at("areaId");  // Such as "0.0.0.1 [Stub]".
       if (each.at("nbrState").get<std::string>().starts_with("Full"))
-        all.push_back({id, interface.substr(0, interface.find(':')), address_in(each, "ifaceAddress")});
+        all.push_back({.neighbor = id,
+                       .interface = each.at("ifaceName"),
+                       .address = address_in(each, "ifaceAddress"),
+                       .area = "area " + area.substr(0, area.find(' '))});
     }
   };
-  for_each_area(ask("show ip ospf neighbor json"), "/neighbors", read);
+  for_each_area(ask("show ip ospf neighbor detail json"), "/neighbors", read);
   return all;
 }
 

@@ -37,10 +37,9 @@ struct IgpRouter {
   std::string name;  // May be empty.
   bool is_overloaded = false;
   std::vector<IgpLink> links;
-  std::vector<IgpPrefix> prefixes;  // IPv4.
-  // In OSPF's areas other than the backbone: it sends summaries, and these are of its own addresses.
-  bool is_border = false;
-  std::vector<IpPrefix> own_elsewhere;
+  std::vector<IgpPrefix> prefixes;       // IPv4.
+  bool is_border = false;                // Of an area other than the backbone: it offers a way out.
+  std::vector<IgpPrefix> own_elsewhere;  // Those of its OSPF summaries that are of its own addresses.
 
   bool operator==(const IgpRouter&) const = default;
 };
@@ -51,15 +50,25 @@ struct IgpAdjacency {
   std::string interface;
   IpAddress address;                 // The neighbour's.
   std::vector<std::uint32_t> costs;  // One for each level. None in OSPF, whose database tells them apart.
+  std::string area;                  // Only in OSPF, where an adjacency has just one.
 
   bool operator==(const IgpAdjacency&) const = default;
+};
+
+// Of a link in a map. One outside the backbone also has its area's name as a tag.
+inline constexpr std::string_view kUnnumberedTag = "unnumbered";
+
+enum class AreaKind : std::uint8_t {
+  kBackbone,
+  kOuter,     // OSPF's others, which carry nothing from the backbone back to it.
+  kLevelOne,  // Its routes beat those of level 2, whatever they cost.
 };
 
 // Or a level.
 struct IgpArea {
   std::string name;
   std::vector<IgpRouter> routers;
-  bool is_preferred = false;  // Its routes beat those of other levels, whatever they cost.
+  AreaKind kind = AreaKind::kBackbone;
 
   bool operator==(const IgpArea&) const = default;
 };

@@ -39,7 +39,7 @@ std::optional<IpPrefix> facing(const std::optional<IpPrefix>& end,
 }  // namespace
 
 // Routers must agree on their tunnels, so nothing here depends on the order in which a database is listed.
-IgpMap::IgpMap(const IgpArea& area, const IpPrefix& markers) : area_(area.name) {
+IgpMap::IgpMap(const IgpArea& area, const IpPrefix& markers) : area_(area.name), kind_(area.kind) {
   std::map<std::string_view, const IgpRouter*> by_id;
   for (const IgpRouter& router : area.routers) by_id[router.id] = &router;
   std::vector<const IgpRouter*> stated;
@@ -75,7 +75,10 @@ void IgpMap::name_routers(std::span<const IgpRouter* const> stated) {
   for (const IgpRouter* router : stated) {
     std::string name = is_fit_name(router->name) && bearers[router->name] == 1 ? router->name : router->id;
     if (!is_fit_name(name)) name = fmt::format("#{}", routers_.size());
-    routers_.push_back({.id = router->id, .name = std::move(name), .is_overloaded = router->is_overloaded});
+    routers_.push_back({.id = router->id,
+                        .name = std::move(name),
+                        .is_overloaded = router->is_overloaded,
+                        .is_border = router->is_border});
   }
 }
 
@@ -166,7 +169,10 @@ void IgpMap::find_interfaces() {
     Arc& arc = arcs_[index];
     if (!is_upgraded(arc.from)) continue;
     if (!arc.address || uses[{arc.from, *arc.address}] > 1) {
-      arc.alias = alias_of(routers_[arc.from].id, routers_[arc.to].id, ranks[{arc.from, arc.to}]++);
+      // Two borders often have a link in each of their areas.
+      arc.alias = alias_of(routers_[arc.from].id,
+                           routers_[arc.to].id + (kind_ == AreaKind::kOuter ? ' ' + area_ : ""),
+                           ranks[{arc.from, arc.to}]++);
     } else if (arcs_[arc.reverse].reverse != index) {
       continue;  // One of several parallel links can be listed by one end alone, for a moment.
     }

@@ -21,6 +21,7 @@ class IgpMap {
     std::string name;     // A valid label, and the same for every reader of the database.
     RouterId upgraded{};  // None: it is a stock router.
     bool is_overloaded = false;
+    bool is_border = false;
     std::vector<ArcIndex> out;
     std::vector<ArcIndex> in;
     // Only a router itself can tell its unnumbered links to one neighbour apart, so each arc has the least of
@@ -55,6 +56,7 @@ class IgpMap {
   IgpMap with_stock(const std::set<RouterId>& routers) const;
 
   const std::string& area() const { return area_; }
+  AreaKind kind() const { return kind_; }
   const std::vector<Router>& routers() const { return routers_; }
   const std::vector<Arc>& arcs() const { return arcs_; }
   const std::map<RouterId, Node>& upgraded() const { return upgraded_; }
@@ -77,6 +79,7 @@ class IgpMap {
   void find_interfaces();
 
   std::string area_;
+  AreaKind kind_;
   std::vector<Router> routers_;  // In order of id.
   std::vector<Arc> arcs_;
   std::map<RouterId, Node> upgraded_;

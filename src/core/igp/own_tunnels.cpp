@@ -49,15 +49,16 @@ void share_first_links(std::vector<LocalTunnel>& tunnels) {
 
 }  // namespace
 
-std::vector<Tunnel> own_tunnels(const IgpMap& map, const IgpMap* preferred, const std::set<RouterId>& absent,
+std::vector<Tunnel> own_tunnels(const std::vector<const IgpMap*>& maps, const std::set<RouterId>& absent,
                                 RouterId self) {
+  const auto preferred = std::ranges::find(maps, AreaKind::kLevelOne, &IgpMap::kind);
+  const auto is_in_preferred = [&](const TunnelEnd& end) { return arc_at(end, **preferred) != nullptr; };
   std::vector<Tunnel> tunnels;
-  if (preferred != nullptr) tunnels = tunnels_in(*preferred, absent, self);
-  const auto is_in_preferred = [&](const TunnelEnd& end) {
-    return preferred != nullptr && arc_at(end, *preferred) != nullptr;
-  };
-  for (Tunnel& tunnel : tunnels_in(map, absent, self)) {
-    if (!std::ranges::all_of(tunnel.ends, is_in_preferred)) tunnels.push_back(std::move(tunnel));
+  for (const IgpMap* const map : maps) {
+    for (Tunnel& tunnel : tunnels_in(*map, absent, self)) {
+      if (preferred == maps.end() || map == *preferred || !std::ranges::all_of(tunnel.ends, is_in_preferred))
+        tunnels.push_back(std::move(tunnel));
+    }
   }
   return tunnels;
 }

@@ -6,8 +6,8 @@
 namespace plantain {
 
 // Those of rule I2, and then those across `absent` upgraded routers (rule I9), whose kernels may still
-// forward. Between addresses that are both in the `preferred` level, which may be null, that level decides.
-std::vector<Tunnel> own_tunnels(const IgpMap& map, const IgpMap* preferred, const std::set<RouterId>& absent,
+// forward. Between addresses that are both in level 1, that level decides.
+std::vector<Tunnel> own_tunnels(const std::vector<const IgpMap*>& maps, const std::set<RouterId>& absent,
                                 RouterId self);
 
 // Gives tunnels on unnumbered links their true costs, and drops those whose link the IGP does not use.

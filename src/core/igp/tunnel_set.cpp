@@ -35,6 +35,10 @@ std::vector<Candidate> all_candidates(const IgpMap& map, StockRoutes& routes) {
   std::vector<std::vector<ArcIndex>> leading_to(map.routers().size());
   for (const ArcIndex interface : map.interfaces()) leading_to[arcs[interface].to].push_back(interface);
 
+  // It would bring the backbone's traffic into an area that the IGP spares it.
+  const auto is_transit = [&](Node a, Node b) {
+    return map.kind() == AreaKind::kOuter && map.routers()[a].is_border && map.routers()[b].is_border;
+  };
   std::vector<Candidate> candidates;
   absl::btree_map<std::pair<ArcIndex, ArcIndex>, StockRoutes::Way> one_way;
   for (const ArcIndex to : map.interfaces()) {
@@ -50,7 +54,7 @@ std::vector<Candidate> all_candidates(const IgpMap& map, StockRoutes& routes) {
       if (map.is_upgraded(node) || map.routers()[node].is_overloaded) continue;
       const StockRoutes::Way& way = routes.way_from(node);
       for (const ArcIndex from : leading_to[node]) {
-        if (arcs[from].from == arcs[to].from) continue;
+        if (arcs[from].from == arcs[to].from || is_transit(arcs[from].from, arcs[to].from)) continue;
         if (from > to) {
           one_way[{to, from}] = way;
         } else if (const auto back = one_way.find({from, to}); back != one_way.end()) {

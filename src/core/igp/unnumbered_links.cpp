@@ -33,7 +33,7 @@ AliasedLinks deal_adjacencies(const IgpMap& map, RouterId self, std::vector<IgpA
       const IgpMap::Arc& arc = map.arcs()[index];
       if (!arc.alias || links.contains(*arc.alias) || (keeps && !before.contains(*arc.alias))) continue;
       const auto found = std::ranges::find_if(adjacencies, [&](const IgpAdjacency& each) {
-        return each.neighbor == map.routers()[arc.to].id &&
+        return each.neighbor == map.routers()[arc.to].id && (each.area.empty() || each.area == map.area()) &&
                (each.costs.empty() || std::ranges::count(each.costs, arc.cost) > 0) &&
                (!keeps || each.interface == before.at(*arc.alias).interface);
       });

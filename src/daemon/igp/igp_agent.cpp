@@ -181,12 +181,14 @@ std::set<RouterId> IgpAgent::absent() const {
 
 IgpAgent::Choice IgpAgent::choose_on(const std::shared_ptr<const IgpMap>& first_map) {
   Choice choice{first_map, absent(), reader_.unjoined()};
-  std::vector<Tunnel> wanted;
-  for (const IgpMap* const map : reader_.maps()) {
+  for (const IgpMap* const map : reader_.maps())
     std::ranges::copy(map->unusable(), std::back_inserter(choice.unusable));
-    std::ranges::move(own_tunnels(*map, reader_.preferred_level(), choice.absent, self_),
-                      std::back_inserter(wanted));
+  for (const IgpArea& area : *reader_.areas()) {
+    if (choose_area({&area, 1}, self_, state_.config.markers) == nullptr)
+      choice.unusable.push_back(
+          fmt::format("{} is left out, since this router's marker does not count there", area.name));
   }
+  const std::vector<Tunnel> wanted = own_tunnels(reader_.maps(), choice.absent, self_);
   choice.tunnels = host_.locate(wanted, reader_.aliased_links(), choice.unusable);
   for (const IgpMap* const map : reader_.maps())
     fit_to_interfaces(choice.tunnels, *map,
@@ -206,6 +208,7 @@ void IgpAgent::follow_igp(Instant now) try {
   host_.find_backbone(reader_.maps(), self_, state_.config.markers);
   if (!has_news && state_.map) return;
   if (std::exchange(state_.map, map) != map) {
+    state_.areas = reader_.areas();
     state_.is_detour = nullptr;
     state_.spare = spare_addresses(state_.config.markers, *map);
   }

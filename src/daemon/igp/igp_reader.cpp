@@ -53,45 +53,28 @@ void IgpReader::read_database(FrrTerminal& terminal) {
   std::vector<IgpArea> areas = dialect_of(config_).database(std::bind_front(&FrrTerminal::ask, &terminal));
   std::vector<std::string> unjoined;
   for (IgpArea& area : areas) {
-    for (const std::string& border : mark_borders(area, config_.markers))
-      unjoined.push_back(
-          fmt::format("traffic to and from {} is left to the IGP until its border {} is upgraded, with its "
-                      "marker in the backbone",
-                      area.name, border));
+    for (const std::string& border : mark_borders(area, self_, config_.markers))
+      unjoined.push_back(fmt::format(
+          "traffic to and from {} is left to the IGP until its border {} is upgraded, with its marker {}",
+          area.name, border,
+          area.kind == AreaKind::kOuter ? "on `lo` in the backbone, and hidden by no range or no-summary"
+                                        : "in both levels"));
   }
-  const IgpArea* const chosen = choose_area(areas, self_, config_.markers);
-  if (chosen == nullptr) return map_.reset();
-  const bool has_levels = config_.protocol != IgpProtocol::kOspf;
-  std::vector<IgpArea> used{*chosen};
-  for (const IgpArea& area : areas) {
-    if (&area == chosen) continue;
-    if (has_levels ? area.is_preferred && !used.back().is_preferred
-                   : choose_area({&area, 1}, self_, config_.markers) != nullptr) {
-      used.push_back(area);
-    } else {
-      unjoined.push_back(fmt::format("{} is left out, since tunnels keep to {}", area.name, chosen->name));
-    }
-  }
-  if (std::exchange(unjoined_, unjoined) == unjoined && map_ && used == areas_) return;
-  areas_ = std::move(used);
-  map_ = std::make_shared<const IgpMap>(areas_[0], config_.markers);
-  preferred_.reset();
+  if (std::exchange(unjoined_, unjoined) == unjoined && map_ && areas == *areas_) return;
+  areas_ = std::make_shared<const std::vector<IgpArea>>(std::move(areas));
+  const IgpArea* const chosen = choose_area(*areas_, self_, config_.markers);
+  map_ = chosen != nullptr ? std::make_shared<const IgpMap>(*chosen, config_.markers) : nullptr;
   further_.clear();
-  for (const IgpArea& area : std::span(areas_).subspan(1)) {
-    if (has_levels) {
-      preferred_ = std::make_unique<const IgpMap>(area, config_.markers);
-    } else {
+  for (const IgpArea& area : *areas_) {
+    if (&area != chosen && choose_area({&area, 1}, self_, config_.markers) != nullptr)
       further_.emplace_back(area, config_.markers);
-    }
   }
 }
 
 void IgpReader::read_adjacencies(FrrTerminal& terminal) {
   std::optional<std::vector<IgpAdjacency>> adjacencies;
   AliasedLinks aliased;
-  std::vector<const IgpMap*> all = maps();
-  if (preferred_) all.push_back(preferred_.get());
-  for (const IgpMap* const map : all) {
+  for (const IgpMap* const map : maps()) {
     const auto has_alias = [](const IgpMap::Arc& arc) { return arc.alias.has_value(); };
     if (std::ranges::none_of(map->arcs(), has_alias)) continue;
     if (!adjacencies)

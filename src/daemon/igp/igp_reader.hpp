@@ -15,13 +15,12 @@ class IgpReader {
 
   // The same pointer until the area changes. Throws std::runtime_error, with why there is no map.
   std::shared_ptr<const IgpMap> read(Instant now);
-  // Of a level whose routes beat that one's, or null. It changes only together with that one.
-  const IgpMap* preferred_level() const { return preferred_.get(); }
-  // These two do likewise. The map, and those of the other areas that have this router's marker.
+  // These change only together with it. All that the router has read.
+  const std::shared_ptr<const std::vector<IgpArea>>& areas() const { return areas_; }
+  // The map, and those of the other areas that have this router's marker.
   std::vector<const IgpMap*> maps() const;
   // Why areas are not joined, as sentences for the operator.
   const std::vector<std::string>& unjoined() const { return unjoined_; }
-  // It changes only together with the map.
   const AliasedLinks& aliased_links() const { return aliased_; }
 
  private:
@@ -33,8 +32,7 @@ class IgpReader {
   std::optional<FrrTerminal> terminal_;
   std::string version_;
   Instant read_anyway_at_{};
-  std::vector<IgpArea> areas_;  // Those of all the maps.
-  std::unique_ptr<const IgpMap> preferred_;
+  std::shared_ptr<const std::vector<IgpArea>> areas_;
   std::shared_ptr<const IgpMap> map_;
   std::vector<IgpMap> further_;
   std::vector<std::string> unjoined_;

@@ -58,6 +58,19 @@ std::string_view status_of(const TunnelPort& port, std::span<const PortReport> r
   return report == reports.end() ? "unanswered" : to_string(report->status);
 }
 
+json link_json(const IgpMap& map, const IgpMap::Arc& arc, std::uint32_t largest_cost) {
+  const IgpMap::Router& a = map.routers()[arc.from];
+  const IgpMap::Router& b = map.routers()[arc.to];
+  const IgpMap::Arc& back = map.arcs()[arc.reverse];
+  // A map has no overload bit, and no tunnel crosses a link of this cost either.
+  const auto cost_of = [&](const IgpMap::Arc& each) {
+    return each.is_costed_out || a.is_overloaded || b.is_overloaded ? largest_cost : each.cost;
+  };
+  json link{{"a", a.name}, {"b", b.name}, {"cost", cost_of(arc)}, {"cost_ba", cost_of(back)}};
+  if (!arc.address && !back.address) link["tags"].push_back(kUnnumberedTag);
+  return link;
+}
+
 }  // namespace
 
 IgpState::IgpState(const RouterConfig& router)
@@ -139,26 +152,32 @@ void log_changes(const IgpState& before, const IgpState& after) {
 
 json igp_map_view(const IgpState& state) {
   if (!state.map) throw InputError(state.problem);
-  const std::vector<IgpMap::Router>& routers = state.map->routers();
-  const std::vector<IgpMap::Arc>& arcs = state.map->arcs();
-  // A map has no overload bit, and no tunnel crosses a link of this cost either.
-  const auto cost_of = [&](const IgpMap::Arc& arc) {
-    const bool is_avoided =
-        arc.is_costed_out || routers[arc.from].is_overloaded || routers[arc.to].is_overloaded;
-    return !is_avoided                                   ? arc.cost
-           : state.config.protocol == IgpProtocol::kOspf ? kLargestOspfCost
-                                                         : kLargestIsisCost;
-  };
-  json map{{"name", state.map->area()}, {"routers", json::array()}, {"links", json::array()}};
-  for (const IgpMap::Router& router : routers) map["routers"].push_back({{"name", router.name}});
-  for (const IgpMap::Arc& arc : arcs) {
-    if (arc.from > arc.to) continue;
-    map["links"].push_back({{"a", routers[arc.from].name},
-                            {"b", routers[arc.to].name},
-                            {"cost", cost_of(arc)},
-                            {"cost_ba", cost_of(arcs[arc.reverse])}});
+  const std::uint32_t largest_cost =
+      state.config.protocol == IgpProtocol::kOspf ? kLargestOspfCost : kLargestIsisCost;
+  std::vector<IgpArea> areas = *state.areas;
+  std::ranges::stable_sort(areas, {}, &IgpArea::kind);
+  json all{{"name", state.map->area()}, {"routers", json::array()}, {"links", json::array()}};
+  std::set<std::string> named;
+  std::multiset<json> in_backbone;
+  for (const IgpArea& area : areas) {
+    const IgpMap map(area, state.config.markers);
+    for (const IgpMap::Router& router : map.routers()) {
+      if (named.insert(router.name).second) all["routers"].push_back({{"name", router.name}});
+    }
+    for (const IgpMap::Arc& arc : map.arcs()) {
+      if (arc.from > arc.to) continue;
+      json link = link_json(map, arc, largest_cost);
+      if (area.kind == AreaKind::kBackbone) {
+        in_backbone.insert(link);
+      } else if (area.kind == AreaKind::kLevelOne && in_backbone.extract(link)) {
+        continue;  // It is in both levels.
+      } else {
+        link["tags"].push_back(area.name);
+      }
+      all["links"].push_back(std::move(link));
+    }
   }
-  return map;
+  return all;
 }
 
 json igp_view(const IgpState& state, std::span<const PortReport> reports, const Directory& directory) {

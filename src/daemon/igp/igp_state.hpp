@@ -29,6 +29,7 @@ struct IgpState {
   std::uint16_t udp_port = 0;         // Of every router's `listen`.
   std::string problem;                // Why it wants no tunnel at all, or empty.
   std::shared_ptr<const IgpMap> map;  // Null while there is a problem.
+  std::shared_ptr<const std::vector<IgpArea>> areas;
   std::shared_ptr<const DetourTest> is_detour;
   std::vector<std::string> unusable;
   std::vector<TunnelPort> ports;

@@ -7,6 +7,7 @@
 #include "common/base/parallel.hpp"
 #include "common/input/input_error.hpp"
 #include "common/input/text_table.hpp"
+#include "core/igp/area_borders.hpp"
 #include "core/igp/link_addresses.hpp"
 #include "core/igp/tunnel_set.hpp"
 #include "core/paths/path_planner.hpp"
@@ -19,6 +20,15 @@ constexpr std::uint32_t kFirstLinkAddress = 10U << 24;
 constexpr std::size_t kPairsShown = 10;
 
 enum class Outcome : std::uint8_t { kUnjoined, kOnePath, kSpreads };
+
+// Empty for the backbone.
+std::string area_name(const TopologyLink& link) {
+  const auto tag = std::ranges::find_if(link.tags, [](const std::string& each) {
+    return (each.starts_with("area ") && each != "area 0" && each != "area 0.0.0.0") ||
+           each.starts_with("Level-1");
+  });
+  return tag == link.tags.end() ? "" : *tag;
+}
 
 // By egress.
 std::vector<Outcome> search_from(const Graph& graph, NodeIndex source) {
@@ -49,26 +59,36 @@ std::string ports_text(const StockPlan& plan, const Topology& topology) {
 }  // namespace
 
 IgpArea area_of(const Topology& topology, std::span<const Mode> modes, LinkSubnets subnets,
-                std::uint32_t largest_cost) {
-  IgpArea area;
+                std::uint32_t largest_cost, const std::string& name) {
+  IgpArea area{.name = name, .kind = name.empty() ? AreaKind::kBackbone : AreaKind::kOuter};
   for (RouterIndex router = 0; router < modes.size(); ++router) {
     area.routers.push_back({fmt::format("{:05}", router), topology.routers()[router].name});
+    IgpRouter& added = area.routers.back();
+    const auto links = topology.links_of(router);
+    const auto is_inside = [&](LinkIndex link) { return area_name(topology.links()[link]) == name; };
+    added.is_border =
+        !name.empty() && std::ranges::any_of(links, is_inside) && !std::ranges::all_of(links, is_inside);
     if (modes[router] == Mode::kMultipath)
-      area.routers.back().prefixes.push_back({marker_of(router_id(router), kPlannedMarkers)});
+      (added.is_border ? added.own_elsewhere : added.prefixes)
+          .push_back({marker_of(router_id(router), kPlannedMarkers)});
   }
   std::uint32_t next_address = kFirstLinkAddress;
   for (const TopologyLink& link : topology.links()) {
     const IpPrefix subnet{ipv4_address(next_address), kHostLength - 1};
+    const bool is_numbered = std::ranges::count(link.tags, kUnnumberedTag) == 0;
     for (const RouterIndex end : {link.a, link.b}) {
+      const IpPrefix address{ipv4_address(next_address++), kHostLength};
+      if (area_name(link) != name) continue;
       const std::uint32_t cost = std::min(link.cost_from(end), largest_cost);
       area.routers[end].links.push_back({.to = area.routers[link.other(end)].id,
                                          .cost = cost,
-                                         .address = IpPrefix{ipv4_address(next_address++), kHostLength},
+                                         .address = is_numbered ? std::optional(address) : std::nullopt,
                                          .is_costed_out = cost == largest_cost});
-      if (modes[end] == Mode::kLegacy || subnets == LinkSubnets::kAdvertised)
+      if (is_numbered && (modes[end] == Mode::kLegacy || subnets == LinkSubnets::kAdvertised))
         area.routers[end].prefixes.push_back({subnet, cost});
     }
   }
+  mark_borders(area, RouterId::kNone, kPlannedMarkers);
   return area;
 }
 
@@ -79,7 +99,13 @@ StockPlan plan_among_stock_routers(const Topology& topology, RolloutQuestion que
   const Census legacy = plan_rollout(topology, question).census;
 
   const IgpMap map(area_of(topology, question.modes, subnets, largest_cost), kPlannedMarkers);
-  const std::vector<Tunnel> tunnels = choose_tunnels(map);
+  std::set<std::string> areas;
+  for (const TopologyLink& link : topology.links()) areas.insert(area_name(link));
+  std::vector<Tunnel> tunnels;
+  for (const std::string& name : areas)
+    std::ranges::move(
+        choose_tunnels({area_of(topology, question.modes, subnets, largest_cost, name), kPlannedMarkers}),
+        std::back_inserter(tunnels));
   StockPlan plan{
       .tunnels = tunnels.size(), .pairs = legacy.upgraded(), .spreading_with_legacy = legacy.spreading};
   for (const auto& [id, node] : map.upgraded()) plan.ports[router_index(id)] = 0;

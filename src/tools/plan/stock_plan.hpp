@@ -12,9 +12,9 @@ enum class LinkSubnets : bool { kSuppressed, kAdvertised };
 
 inline constexpr IpPrefix kPlannedMarkers{{IpFamily::kV4, {192, 168}}, 16};
 
-// The database that the map's routers would flood.
+// The database that the map's routers would flood in the area of that name, by default the backbone.
 IgpArea area_of(const Topology& topology, std::span<const Mode> modes, LinkSubnets subnets,
-                std::uint32_t largest_cost = kMaxLinkCost);
+                std::uint32_t largest_cost = kMaxLinkCost, const std::string& name = {});
 
 struct StockPlan {
   struct Pair {

@@ -175,6 +175,20 @@ def test_a_second_path_may_pass_a_router_that_is_farther_than_its_box(protocol, 
     assert json.loads(plan.stdout)["spreading"]["pairs"] == 2
 
 
+@pytest.mark.parametrize("tags, boxes, spreading, unjoined", [
+    ([], "12", 2, 0), (["unnumbered"], "12", 0, 0), (["area 1"], "126", 2, 4), (["area 1"], "1267", 12, 0)])
+def test_plan_heeds_areas_and_unnumbered_links(tmp_path, plantain, tags, boxes, spreading, unjoined):
+    """The tags are on the two links of r2, which r6 would rather reach by r7 than by its own."""
+    links = [(2, 6, 50), (2, 7, 10), (6, 7, 10), (1, 3, 10), (3, 6, 10), (1, 4, 10), (4, 7, 10)]
+    whole = json.loads(write_map(tmp_path, links).read_text())
+    for link in whole["links"][:2]:
+        link["tags"] = tags
+    (tmp_path / "map.json").write_text(json.dumps(whole))
+    plan = json.loads(plantain("plan", tmp_path / "map.json", "--igp=ospf", "--json",
+                               *(f"--router=r{box}" for box in boxes)).stdout)
+    assert (plan["spreading"]["pairs"], plan["unjoined"]["pairs"]) == (spreading, unjoined)
+
+
 def test_the_pages_inventory_gives_files_to_the_boxes_alone_and_later_edits_them(map_file, plantain):
     def generate(inventory):
         (map_file.parent / "inventory.toml").write_text(inventory)
