@@ -41,3 +41,5 @@ Where the spare addresses are refused and the hash reads no ports, a tunnel fill
 13 hosts then deliver all of 5 Mbit/s over four links of 4, after the first seconds. Each return costs those seconds again if the load is still there.
 
 **Left.** A box in transit cannot hand packets to the IGP, and the database does not show a LAG. With several full tunnels, nobody knows which is better.
+
+The test that replaced this case's expected failure was weaker than it: it tried for 40 s, so any loss before that passed, and transit had no test. It now plays one stream and allows no more than 1% after 8 s, and transit has a strict expected failure.

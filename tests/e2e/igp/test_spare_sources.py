@@ -1,9 +1,10 @@
 """Tunnels spread among stock routers that hash only addresses, and lose nothing to filters for it."""
 import pytest
 
+from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_stock_routers import FIRST, SECOND, is_carried, stock, traffic
-from test_stock_upgrades import make_network, shares_of, start
+from test_stock_upgrades import make_network, patient, shares_of, start, tunnels, upgrade
 
 pytestmark = pytest.mark.root
 __all__ = ["make_network", "start"]
@@ -46,9 +47,8 @@ def test_a_tunnel_keeps_to_its_own_address_while_a_stock_router_refuses_others(s
     wait_for(lambda: spare_sources(network) == [255], "their return")
 
 
-def test_a_tunnel_that_fills_one_of_equal_links_behind_a_filter_leaves_its_traffic_to_the_igp(start):
-    """13 hosts send 5 Mbit/s over four links of 4, which a stock router chooses by addresses."""
-    network = start(BUNDLE)
+def behind_a_filter(network):
+    """13 hosts will send over four links of 4 Mbit/s, which a stock router chooses by addresses."""
     network.run_in(2, "sysctl -w net.ipv4.fib_multipath_hash_policy=0")
     network.run_in(2, "nft -f -", FILTER)
     for link in range(4):
@@ -56,14 +56,36 @@ def test_a_tunnel_that_fills_one_of_equal_links_behind_a_filter_leaves_its_traff
     with network.customers[FIRST].entered():
         for host in range(3, 15):
             stock.command(f"ip address add {stock.customer_address(stock.CARRIED, FIRST, host)}/28 dev cust1")
-    wait_for(lambda: spare_sources(network) == [0] and is_carried(network), "the refusal to be noticed")
 
-    def lost(pps, seconds):
-        stream = traffic.Stream(network, stock.CARRIED, FIRST, SECOND, 1000, hosts=13)
-        traffic.play([stream], pps, seconds)
-        return stream.lost()
-    wait_for(lambda: lost(200, 3) == 0 and is_carried(network), "the tunnel to carry what fits")
-    wait_for(lambda: lost(600, 6) < 36, "99% to arrive", timeout=40)
+
+def lost(network, pps, seconds):
+    stream = traffic.Stream(network, stock.CARRIED, FIRST, SECOND, 1000, hosts=13)
+    traffic.play([stream], pps, seconds)
+    return [number / pps for number in range(pps * seconds) if number not in stream.delays]
+
+
+def loses_after_the_first_seconds(network):
+    """More than 1% of 5 Mbit/s, in the last 6 s of 14."""
+    return sum(sent_at >= 8 for sent_at in lost(network, 600, 14)) >= 36
+
+
+def test_a_tunnel_that_fills_one_of_equal_links_behind_a_filter_leaves_its_traffic_to_the_igp(start):
+    network = start(BUNDLE)
+    behind_a_filter(network)
+    wait_for(lambda: spare_sources(network) == [0] and is_carried(network), "the refusal to be noticed")
+    wait_for(lambda: not lost(network, 200, 3) and is_carried(network), "the tunnel to carry what fits")
+    assert not loses_after_the_first_seconds(network)
     assert "the IGP has its traffic" in network.plantain(FIRST, "show", "igp").stdout
     network.run_in(2, "nft delete table edge")
     wait_for(lambda: is_carried(network), "the tunnel to take it back")
+
+
+@known_issue("a box hands only its own customers' packets to the IGP")
+def test_such_a_tunnel_leaves_traffic_in_transit_to_the_igp(make_network):
+    network = make_network([*BUNDLE[:4], (1, 5, 10), (5, 3, 10), (4, 2, 10)])
+    behind_a_filter(network)
+    for router in FIRST, SECOND, 4:
+        upgrade(network, router, patient)
+    network.await_igp()
+    wait_for(lambda: tunnels(network) == [(5, "e4", "up")] and is_carried(network), "the capture")
+    expect_owed(loses_after_the_first_seconds(network), False, True)
