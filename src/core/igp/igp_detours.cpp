@@ -13,7 +13,8 @@ bool may_carry_tunnel(const IgpMap& map, IgpMap::ArcIndex index) {
          (!map.is_upgraded(arc.to) || std::ranges::binary_search(map.interfaces(), arc.reverse));
 }
 
-std::vector<Cost> distances_from(RouterId self, const IgpMap& map, bool is_for_tunnels) {
+template <typename Filter>
+std::vector<Cost> distances_from(RouterId self, const IgpMap& map, const Filter& may_take) {
   std::vector<Cost> distances(map.routers().size(), kUnusable);
   if (!map.upgraded().contains(self)) return distances;
   for (std::set<std::pair<Cost, Node>> offers{{0, map.upgraded().at(self)}}; !offers.empty();) {
@@ -22,8 +23,7 @@ std::vector<Cost> distances_from(RouterId self, const IgpMap& map, bool is_for_t
     distances[node] = distance;
     if (map.routers()[node].is_overloaded) continue;
     for (const IgpMap::ArcIndex index : map.routers()[node].out) {
-      if (!is_for_tunnels || may_carry_tunnel(map, index))
-        offers.emplace(distance + map.arcs()[index].cost, map.arcs()[index].to);
+      if (may_take(index)) offers.emplace(distance + map.arcs()[index].cost, map.arcs()[index].to);
     }
   }
   return distances;
@@ -31,9 +31,12 @@ std::vector<Cost> distances_from(RouterId self, const IgpMap& map, bool is_for_t
 
 }  // namespace
 
-IgpDetours::IgpDetours(const IgpMap& map, RouterId self) {
-  const std::vector<Cost> by_igp = distances_from(self, map, false);
-  const std::vector<Cost> by_tunnels = distances_from(self, map, true);
+IgpDetours::IgpDetours(const IgpMap& map, RouterId self, bool is_beside_0_10) {
+  const std::vector<Cost> by_igp = distances_from(self, map, [](IgpMap::ArcIndex) { return true; });
+  const std::vector<Cost> by_tunnels = distances_from(self, map, [&](IgpMap::ArcIndex index) {
+    const IgpMap::Arc& arc = map.arcs()[index];
+    return may_carry_tunnel(map, index) && !(is_beside_0_10 && (arc.alias || map.arcs()[arc.reverse].alias));
+  });
   for (const auto& [id, node] : map.upgraded()) {
     if (by_tunnels[node] > by_igp[node]) owners_.insert(id);
   }

@@ -8,7 +8,8 @@ namespace plantain {
 
 class IgpDetours {
  public:
-  IgpDetours(const IgpMap& map, RouterId self);
+  // Boxes of 0.10.0 end no tunnel at an unnumbered link, whether their own or another's.
+  IgpDetours(const IgpMap& map, RouterId self, bool is_beside_0_10 = false);
 
   // True if the IGP reaches `owner` by a link at which no tunnel can end, since any other may be a thin
   // backup.

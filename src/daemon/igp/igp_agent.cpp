@@ -241,9 +241,11 @@ void IgpAgent::follow_loads(Instant now) {
   for (std::size_t id = 0; routes_ && !state_.too_narrow.empty() && id < routes_->size(); ++id) {
     if (state_.too_narrow.contains((*routes_)[id].port)) behind.insert(static_cast<RouterId>(id));
   }
+  if (const bool is_so = is_beside_0_10_; std::exchange(was_beside_0_10_, is_so) != is_so)
+    state_.is_detour = nullptr;
   if (std::exchange(behind_narrow_, behind) == behind && state_.is_detour) return;
   std::vector<IgpDetours> detours;
-  for (const IgpMap* const map : reader_.maps()) detours.emplace_back(*map, self_);
+  for (const IgpMap* const map : reader_.maps()) detours.emplace_back(*map, self_, was_beside_0_10_);
   state_.is_detour = std::make_shared<DetourTest>([detours, behind](const IpPrefix& prefix, RouterId owner) {
     return behind.contains(owner) ||
            std::ranges::any_of(detours, [&](const IgpDetours& each) { return each(prefix, owner); });

@@ -26,6 +26,7 @@ class IgpAgent {
   void reconfigure(const RouterConfig& config);
   void note_routes(std::shared_ptr<const RouteTable> routes);
   void note_loads(const LoadReport& loads);
+  void note_beside_0_10(bool is_so) { is_beside_0_10_ = is_so; }
 
   // For the control thread, at each turn. Traffic is captured only while this is called, with the workers on
   // time.
@@ -65,6 +66,7 @@ class IgpAgent {
   LatestBox<Order> new_order_;
   LatestBox<std::shared_ptr<const RouteTable>> new_routes_;
   LatestBox<std::set<PortNumber>> new_full_ports_;
+  std::atomic<bool> is_beside_0_10_ = false;
   Instant renew_at_{};  // The control thread's.
 
   std::vector<SharedKey> keys_;
@@ -74,6 +76,7 @@ class IgpAgent {
   std::set<PortNumber> full_ports_;
   NarrowTunnels narrow_;
   std::set<RouterId> behind_narrow_;
+  bool was_beside_0_10_ = false;
   IgpState state_;
   IgpState published_;
   IgpReader reader_;

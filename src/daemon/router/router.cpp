@@ -168,7 +168,12 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   watch_workers();
   succession_.keep(customers_.device().get(), data_.all_read_until(), now_);
   if (igp_agent_) igp_agent_->show_life(data_.overdue(now_), now_);
-  if (igp_agent_ && at_beat) igp_agent_->note_loads(plane_.load_report());
+  if (igp_agent_ && at_beat) {
+    igp_agent_->note_loads(plane_.load_report());
+    igp_agent_->note_beside_0_10(std::ranges::any_of(
+        plane_.routers_without(kSharesBundles),
+        [this](RouterId id) { return published_routes_ && reaches(*published_routes_, id); }));
+  }
   underlay_.begin_turn(now_, at_beat);
   read_datagrams(ready, at_beat);
   if (ready == 0 && now_ < std::min(plane_.next_wake(), next_look)) return sockets_.flush();

@@ -42,3 +42,21 @@ def test_a_box_uses_each_member_of_an_unnumbered_bundle_until_it_is_costed_out(m
     wait_for(lambda: takes(0, 1, 2), "all members")
     network.frrs[FIRST].set_cost("e0", 65535 if protocol == "ospf" else 16777214)
     wait_for(lambda: takes(1, 2), "the others")
+
+
+@both_protocols
+def test_the_igp_keeps_an_unnumbered_route_until_the_far_box_can_use_it(make_network, released, protocol):
+    """The other way is numbered, and so has a tunnel. It may be a thin backup."""
+    network = make_network([(1, 3, 10), (3, 2, 10), (1, 4, 50), (4, 5, 5), (5, 2, 5)], protocol, [0])
+    upgrade(network, FIRST, patient)
+    present, network.programs = network.programs, released("0.10.0")
+    upgrade(network, SECOND, patient)
+    network.programs = present
+    network.await_igp()
+    wait_for(lambda: (2, "e2", "up") in tunnels(network) and len(network.show(FIRST, "database")) == 2,
+             "the numbered tunnel")
+    wait_for(lambda: all(shares_of(network, FIRST)["e0"] > 0.95 for _ in range(3)), "the IGP to keep it")
+    network.plantainds[SECOND].terminate()
+    network.plantainds[SECOND].wait()
+    network.start_plantaind(SECOND)
+    wait_for(lambda: (2, "e0", "up") in tunnels(network) and is_carried(network), "the capture")

@@ -1,5 +1,6 @@
 """Parallel links of equal cost, and one port over a LAG."""
 import collections
+import itertools
 import json
 import sys
 
@@ -75,6 +76,22 @@ def test_bundles_are_shared_beside_the_last_release(network, released, old):
     assert a.counter("data", "stamped") == len(FLOWS)
     assert e.counter("data", "delivered_marked") == 0
     assert "a" in old or collections.Counter(ports_shown(a, 2)) == at_c
+
+
+def test_routers_on_a_ring_of_bundles_are_upgraded_while_members_come_and_go(network, released):
+    a, b, c, d, e, f = routers = network.build("ab ab bc bc bc cd cd ae ae ef ef ef fd fd", "bcf")
+    for router in routers:
+        router.bin_dir = released("0.10.0")
+    network.start()
+    for router in b, a, f, e, d, c:
+        router.stop()
+        router.bin_dir = None
+        network.start()
+        with lossless_traffic(a, d) as stream:
+            for owner, command in itertools.product((b, c, e), ("drain", "undrain")):
+                owner.run(command, "--port", 3 if owner is not c else 1)
+                stream.let_pass(100)
+        network.dismiss_customers()
 
 
 def test_the_member_that_names_a_bundle_leaves_and_returns_without_loss(network):
