@@ -280,7 +280,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 ## Stock routers
 
 - [BGP's routes among stock routers](bgp-among-stock-routers.md)
-- [Several OSPF areas](stock-areas.md)
+- [Several OSPF areas, or IS-IS levels](stock-areas.md)
 - [Failures among stock routers](stock-failures.md)
 - [Paths that cross no stock router twice](stock-paths.md)
 - [Surviving a stall under the stock socket limit](stock-socket-buffers.md)
@@ -419,6 +419,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 
 - [Generators that keep up on a full machine](cheap-generators.md)
 - [Explaining a loss from one router](history-from-advertisements.md)
+- [sFlow, and the fleet's digest](sflow.md)
 - [Queues and stalls in the lab](lab-capacities.md)
 - [A daemon for the lab](lab-daemon.md)
 - [Running 420 routers on four cores](lab-fit.md)

@@ -143,6 +143,7 @@ class Forwarder::Engine {
   }
 
   void set_short_of_memory(bool is_short) { is_short_of_memory_ = is_short; }
+  PacketAccounts& accounts() { return accounts_; }
   Probes& probes() { return probes_; }
   Links& links() { return links_; }
   SenderSignals& signals() { return signals_; }
@@ -761,6 +762,9 @@ void Forwarder::note_socket_drop() { engine_->links().note_socket_drop(); }
 void Forwarder::note_behind() { engine_->links().note_behind(); }
 void Forwarder::set_standing_wait(Duration wait) { engine_->signals().set_standing_wait(wait); }
 void Forwarder::set_short_of_memory(bool is_short) { engine_->set_short_of_memory(is_short); }
+void Forwarder::set_sampler(std::shared_ptr<PacketSampler> sampler) {
+  engine_->accounts().set_sampler(std::move(sampler));
+}
 std::uint64_t Forwarder::packets_shed() const { return engine_->links().packets_shed(); }
 Instant Forwarder::last_paced() const { return engine_->links().last_paced(); }
 

@@ -14,6 +14,7 @@
 
 namespace plantain {
 
+class PacketSampler;
 class TcpFrame;
 
 // What one router did with one customer packet. The views last only for the call.
@@ -101,6 +102,7 @@ class Forwarder {
   // The same for the bytes of one TcpFrame.
   void inject_frame(MutableByteView frame, Duration waited = {}, RouterId named = RouterId::kNone);
   void send_probe(const Probe& probe);
+  void set_sampler(std::shared_ptr<PacketSampler> sampler);
   // Polls the neighbour at once, to find out whether it still answers.
   void check_link(PortNumber port);
 

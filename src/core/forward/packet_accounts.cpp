@@ -2,10 +2,22 @@
 
 namespace plantain {
 
+void PacketAccounts::set_sampler(std::shared_ptr<PacketSampler> sampler) {
+  sampler_ = std::move(sampler);
+  is_watched_ = observer_ != nullptr || sampler_;
+  gap_ = sampler_ ? sampler_->draw_gap() : 0;
+  seen_ = 0;
+}
+
 void PacketAccounts::settle_frame(const Record& record, const TcpFrame& frame, Arrival arrival,
                                   PortNumber port) {
-  if (observer_ != nullptr)
-    frame.for_each_record(record, [&](Record& each) { observe(each, arrival, {port}); });
+  if (is_watched_) {
+    if (observer_ == nullptr && seen_ + frame.segments() < gap_) {
+      seen_ += frame.segments();
+    } else {
+      frame.for_each_record(record, [&](Record& each) { observe(each, arrival, {port}); });
+    }
+  }
   count_out(port, frame.segment_size(), frame.segments());
 }
 
@@ -21,6 +33,12 @@ void PacketAccounts::count_decision_for_rest(const RecordHeader& before, const R
 }
 
 void PacketAccounts::observe(Record record, Arrival arrival, Decision decision) {
+  if (sampler_ && ++seen_ == gap_) {
+    sampler_->take({record.payload, arrival.port, decision.port, decision.drop, arrival.is_taken_back,
+                    std::exchange(seen_, 0)});
+    gap_ = sampler_->draw_gap();
+  }
+  if (observer_ == nullptr) return;
   PacketEvent event{record.payload, record.header.egress, arrival.port, decision.port, decision.drop};
   event.to = {record.header.to_router, record.header.to_port};
   if (table_.mode == Mode::kMultipath) {

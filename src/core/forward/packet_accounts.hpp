@@ -3,6 +3,7 @@
 
 #include "core/forward/forwarder.hpp"
 #include "core/forward/held_packets.hpp"
+#include "core/forward/packet_sampler.hpp"
 #include "core/forward/tcp_frame.hpp"
 
 namespace plantain {
@@ -14,6 +15,9 @@ class PacketAccounts {
   PacketAccounts(const ForwardingTable& table, ForwardCounters& counters, PacketObserver* observer)
       : table_(table), counters_(counters), observer_(observer) {}
 
+  // It may be null.
+  void set_sampler(std::shared_ptr<PacketSampler> sampler);
+
   void count_in(PortNumber port, std::size_t bytes_each, std::size_t packets = 1) {
     counters_.ports[raw(port)].packets_in.add(packets);
     counters_.ports[raw(port)].bytes_in.add(packets * bytes_each);
@@ -21,8 +25,7 @@ class PacketAccounts {
 
   // False if it is dropped.
   bool settle(const Record& record, Arrival arrival, Decision decision) {
-    if (observer_ != nullptr && record.header.kind == RecordKind::kIpPacket)
-      observe(record, arrival, decision);
+    if (is_watched_ && record.header.kind == RecordKind::kIpPacket) observe(record, arrival, decision);
     if (decision.drop != PacketDrop::kNone) {
       counters_.count_drop(decision.drop, record.payload, record.header.egress, decision.port);
       return false;
@@ -48,6 +51,10 @@ class PacketAccounts {
   const ForwardingTable& table_;
   ForwardCounters& counters_;
   PacketObserver* const observer_;
+  bool is_watched_ = observer_ != nullptr;  // Or sampled.
+  std::shared_ptr<PacketSampler> sampler_;
+  std::uint32_t gap_ = 0;
+  std::uint32_t seen_ = 0;  // Since the last sample.
 };
 
 }  // namespace plantain

@@ -231,6 +231,15 @@ void read_kernel(const TomlValue& value, RouterConfig& config) {
   }
 }
 
+SflowConfig read_sflow(const TomlValue& value) {
+  const TomlTable table = value.table({"collector", "one_in"});
+  SflowConfig sflow{read_endpoint(table.required("collector"))};
+  if (is_wildcard(sflow.collector.address) || needs_interface(sflow.collector.address))
+    fail(table, "collector", "must be neither a wildcard nor link-local");
+  sflow.one_in = table.integer_or("one_in", sflow.one_in, 1, 1'000'000);
+  return sflow;
+}
+
 std::optional<Endpoint> read_metrics(const TomlTable& top, const Endpoint& listen) {
   if (top.string_or("metrics", "") == "off") return std::nullopt;
   if (top.has("metrics")) return read_endpoint(top.required("metrics"));
@@ -269,11 +278,11 @@ void read_places(const TomlTable& top, const fs::path& file, RouterConfig& confi
 }
 
 RouterConfig read_config(const TomlValue& document, const fs::path& file) {
-  const TomlTable top = document.table({"id",       "name",         "mode",      "drained",        "listen",
-                                        "prefixes", "key_file",     "state_dir", "control_socket", "workers",
-                                        "udp_gro",  "udp_gso",      "batching",  "metrics",        "key",
-                                        "port",     "access",       "kernel",    "timers",         "paths",
-                                        "lab",      "fast_reroute", "capture",   "class",          "igp"});
+  const TomlTable top = document.table(
+      {"id",           "name",           "mode",    "drained", "listen",  "prefixes", "key_file",
+       "state_dir",    "control_socket", "workers", "udp_gro", "udp_gso", "batching", "metrics",
+       "key",          "port",           "access",  "kernel",  "timers",  "paths",    "lab",
+       "fast_reroute", "capture",        "class",   "igp",     "sflow"});
   RouterConfig config;
   read_identity(top, config.router);
   read_places(top, file, config);
@@ -302,6 +311,7 @@ RouterConfig read_config(const TomlValue& document, const fs::path& file) {
     igp.frr_sockets = file.parent_path() / igp.frr_sockets;
     fit_to_igp(top, igp, config);
   }
+  if (const auto value = top.optional("sflow")) config.sflow = read_sflow(*value);
   if (const auto value = top.optional("lab")) config.lab = read_lab(*value, config.router.mode, file);
   if (config.key_file.empty()) {
     config.router.keys = read_keys(top, &config.router.ports);

@@ -34,6 +34,13 @@ struct AccessConfig {
   bool operator==(const AccessConfig&) const = default;
 };
 
+struct SflowConfig {
+  Endpoint collector;
+  std::uint32_t one_in = 1000;
+
+  bool operator==(const SflowConfig&) const = default;
+};
+
 struct RouterConfig {
   RouterSettings router;
   PathSettings paths;
@@ -54,6 +61,9 @@ struct RouterConfig {
   std::optional<Endpoint> metrics;               // Off when empty. A file that is silent gets loopback.
   std::map<PortNumber, std::string> interfaces;  // A port listed here follows that interface's carrier.
   std::optional<IgpConfig> igp;
+  // It shows who fills a link, in transit too. It is off because it exports customers' headers. Turn it on
+  // where the way to a collector may be trusted with those (journal/sflow.md).
+  std::optional<SflowConfig> sflow;
   LabConfig lab;
 
   bool operator==(const RouterConfig&) const = default;

@@ -168,6 +168,11 @@ void write_config(const RouterConfig& config, Secrets secrets, const TextSink& s
     out.section("[igp]");
     for (const auto& [key, value] : igp_as_toml(*config.igp)) out.value(key, value);
   }
+  if (config.sflow) {
+    out.section("[sflow]");
+    out.text("collector", to_string(config.sflow->collector));
+    out.value("one_in", config.sflow->one_in);
+  }
   if (config.router.timers != Timers{}) write_timers(out, config.router.timers);
   if (config.paths != PathSettings{}) write_paths(out, config.paths);
   if (config.lab != LabConfig{}) write_lab(out, config.lab);

@@ -127,6 +127,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& fo
   customers_.watch(
       inbox_, plane_, [this] { change_settings(settings()); }, [this] { update_carrier(); },
       [this] { publish(plane_.table()); });
+  sflow_.configure(config);
   keep_memory_in_reserve();
   guard_underlay();
   forget_lifted_drains();
@@ -381,6 +382,7 @@ void Router::reconfigure(RouterConfig config) {
     config.router.ports = igp_->port_settings();
     config.interfaces = igp_->interfaces();
   }
+  sflow_.configure(config);
   path_settings_ = config.paths;
   customers_.reconfigure(config);
   publish(plane_.table());

@@ -25,6 +25,7 @@
 #include "daemon/status/policy_log.hpp"
 #include "daemon/status/prober.hpp"
 #include "daemon/status/recorder.hpp"
+#include "daemon/status/sflow_agent.hpp"
 #include "daemon/status/snapshots.hpp"
 
 namespace plantain {
@@ -126,6 +127,7 @@ class Router final : private ControlShell {
   const std::shared_ptr<StrandSources> strand_sources_;  // Null without [igp].
   DataPlane data_;
   Prober prober_{data_};
+  SflowAgent sflow_{data_};
   StateFolder& state_;
   std::optional<RouterSettings> unpresumed_;
   std::vector<PortNumber> last_drained_;  // By the neighbours' word, while the disk does not answer.

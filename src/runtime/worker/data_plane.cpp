@@ -53,6 +53,11 @@ Instant DataPlane::all_read_until() const {
   return earliest;
 }
 
+void DataPlane::set_sampler(const std::shared_ptr<PacketSampler>& sampler) {
+  for (auto& tasks : parts_->mail.tasks)
+    tasks.put([sampler](Forwarder& forwarder) { forwarder.set_sampler(sampler); });
+}
+
 void DataPlane::check_link(PortNumber port) {
   for (auto& tasks : parts_->mail.tasks)
     tasks.put([port](Forwarder& forwarder) { forwarder.check_link(port); });

@@ -52,6 +52,9 @@ class DataPlane {
   // The workers have read all packets that came before this.
   Instant all_read_until() const;
 
+  // Null ends the sampling.
+  void set_sampler(const std::shared_ptr<PacketSampler>& sampler);
+
   void check_link(PortNumber port);
   // Polls as readable while verdicts wait.
   int verdict_descriptor() const;
