@@ -8,6 +8,7 @@
 #include "core/wire/features.hpp"
 #include "core/wire/port_descriptions.hpp"
 #include "core/wire/port_labels.hpp"
+#include "core/wire/router_profile.hpp"
 
 namespace plantain {
 namespace {
@@ -137,6 +138,7 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
       if (port.standby && part_of(port.number) == part) set_standby(standby, port.number);
     }
     content.set_item(AdvertItem::kStandby, std::move(standby));
+    if (part == 0) content.set_item(kProfileItem, shell_.profile());
     if (part == 0) set_features(content, kFeatures);
     if (part == 0) plantain::set_accusations(content, accusations_);
     announce_prefixes(part, content);

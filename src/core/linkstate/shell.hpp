@@ -39,6 +39,8 @@ class LinkStateShell {
   virtual bool has_room_for_prefixes(std::size_t /*bytes*/) { return true; }
   // For hellos to state. With 0, links agree on no lanes (rule L15).
   virtual unsigned workers() const { return 0; }
+  // An encoded RouterProfile, or nothing.
+  virtual Bytes profile() const { return {}; }
   // How late the workers answer for want of CPU (rule L9).
   virtual Duration workers_lateness() const { return {}; }
   // Whether send() takes Channel::kData (rule F14).

@@ -112,7 +112,13 @@ json TopologyViews::advertised(RouterId id) const {
                  {"drained", entry.content.drained},
                  {"prefixes_drained", snapshot_.table->prefixes->owners().standing_of(id).groups.last_resort},
                  {"sequence", raw(entry.sequence)},
+                 {"release", entry.is_of_0_10 ? json("0.10.0") : json()},
+                 {"settings_digest", nullptr},
                  {"links", links}};
+  if (entry.profile) {
+    result["release"] = fmt::to_string(fmt::join(entry.profile->release, "."));
+    result["settings_digest"] = fmt::format("{:08x}", entry.profile->settings_digest);
+  }
   add_prefixes(id, result);
   return result;
 }

@@ -11,6 +11,7 @@
 #include "common/base/thread_priority.hpp"
 #include "core/linkstate/pulse_watch.hpp"
 #include "core/wire/features.hpp"
+#include "daemon/config/own_profile.hpp"
 #include "daemon/igp/igp_agent.hpp"
 #include "daemon/ports/udp_control_underlay.hpp"
 #include "daemon/process/watched_step.hpp"
@@ -102,6 +103,7 @@ RouterSettings with_drains(RouterSettings settings, const std::set<Drain>& drain
 Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& folder, Signals& signals)
     : signals_(signals),
       path_settings_(config.paths),
+      profile_(own_profile(config).encode()),
       listen_(config.listen),
       interfaces_(config.interfaces),
       sockets_(open_underlay(config, wiring), config.router.ports),
@@ -377,6 +379,7 @@ Duration Router::settling_time() const {
 }
 
 void Router::reconfigure(RouterConfig config) {
+  profile_ = own_profile(config).encode();
   if (igp_agent_) {
     igp_agent_->reconfigure(config);
     config.router.ports = igp_->port_settings();

@@ -74,6 +74,7 @@ class Router final : private ControlShell {
   void follow(PortNumber port, const Endpoint& to) override { sockets_.follow(port, to); }
   void fill_random(MutableByteView bytes) override;
   unsigned workers() const override { return data_.workers(); }
+  Bytes profile() const override { return profile_; }
   void reserve_sequence(Sequence limit) override;
   void report(const LinkStateEvent& event) override;
   void will_store(const Advert& advert) override { recorder_.will_store(advert, now_); }
@@ -109,6 +110,7 @@ class Router final : private ControlShell {
   std::optional<StopWatch> stop_;
   bool may_go_ = false;
   PathSettings path_settings_;
+  Bytes profile_;
   Endpoint listen_;
   PortInterfaces interfaces_;
 

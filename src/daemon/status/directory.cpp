@@ -29,6 +29,8 @@ Directory::Directory(const TopologySnapshot& snapshot) : descriptions_(snapshot.
       whole.drained = part.drained;
       whole.name = part.name;
       whole.withholding = part.withholding;
+      entry.profile = RouterProfile::of(advert);
+      entry.is_of_0_10 = features_of(advert) == kBaseFeatures;
       entry.shares_bundles = (features_of(advert) & kSharesBundles) != 0;
     }
     if (advert.key().holds_links())

@@ -11,6 +11,7 @@
 #include "core/wire/down_links.hpp"
 #include "core/wire/load_report.hpp"
 #include "core/wire/member_weights.hpp"
+#include "core/wire/router_profile.hpp"
 #include "daemon/history/names.hpp"
 #include "daemon/status/snapshots.hpp"
 
@@ -27,6 +28,8 @@ class Directory {
     MemberWeights weights;
     std::set<PortNumber> standby;
     std::vector<DownLink> down_links;
+    std::optional<RouterProfile> profile;
+    bool is_of_0_10 = false;  // That release has no profile, but features of its own.
     bool shares_bundles = false;
     bool reachable = false;
   };

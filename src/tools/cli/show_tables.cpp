@@ -216,11 +216,13 @@ std::string classes_table(const Json& classes) {
 }
 
 std::string database_table(const Json& routers) {
-  TextTable table({"ID", "ROUTER", "MODE", "DRAINED", "LINKS", "PREFIXES", "SEQUENCE"});
+  TextTable table(
+      {"ID", "ROUTER", "MODE", "DRAINED", "LINKS", "PREFIXES", "SEQUENCE", "RELEASE", "SETTINGS"});
   for (const Json& entry : routers) {
     table.add_row({cell(entry.at("router").at("id")), router_name(entry.at("router")), cell(entry.at("mode")),
                    cell(entry.at("drained")), cell(entry.at("links").size()), cell(entry.at("prefix_count")),
-                   cell(entry.at("sequence"))});
+                   cell(entry.at("sequence")), cell(entry.value("release", Json())),
+                   cell(entry.value("settings_digest", Json()))});
   }
   return table.to_string();
 }
