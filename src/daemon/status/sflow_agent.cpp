@@ -14,8 +14,8 @@ namespace plantain {
 namespace {
 
 constexpr std::size_t kSampledBytes = 128;
-constexpr std::size_t kLargestDatagram = 1232;  // It fits IPv6's least MTU.
-constexpr std::size_t kSamplesPerDatagram = (kLargestDatagram - 40) / (64 + kSampledBytes);
+constexpr std::size_t kLargestExport = 1232;  // It fits IPv6's least MTU.
+constexpr std::size_t kSamplesPerDatagram = (kLargestExport - 40) / (64 + kSampledBytes);
 constexpr std::size_t kMostSamplesWaiting = 4096;
 constexpr Duration kGatheringTime = 10ms;
 
@@ -24,7 +24,7 @@ constexpr std::uint32_t kWholeRouter = 2U << 24 | 1;  // The first physical enti
 constexpr std::uint32_t kNoInterface = 0x3fffffff;
 constexpr std::uint32_t kDiscarded = 1U << 30;
 
-std::uint32_t interface_index(PortNumber port) { return port == PortNumber::kNone ? kPortSlots : raw(port); }
+std::uint32_t if_index(PortNumber port) { return port == PortNumber::kNone ? kPortSlots : raw(port); }
 
 std::uint32_t discard_code(PacketDrop drop) {
   switch (drop) {
@@ -76,9 +76,9 @@ struct SampleQueue final : PacketSampler {
     const ByteView header = sample.packet.first(std::min(sample.packet.size(), kSampledBytes));
     entries.put({{header.begin(), header.end()},
                  sample.packet.size(),
-                 sample.is_taken_back ? kNoInterface : interface_index(sample.in_port),
+                 sample.is_taken_back ? kNoInterface : if_index(sample.in_port),
                  sample.drop != PacketDrop::kNone ? kDiscarded | discard_code(sample.drop)
-                                                  : interface_index(sample.out_port),
+                                                  : if_index(sample.out_port),
                  seen});
   }
 
@@ -110,7 +110,7 @@ class SflowAgent::Exporter {
 
   void send(std::span<const SampleQueue::Entry> entries) {
     Bytes out;
-    out.reserve(kLargestDatagram);
+    out.reserve(kLargestExport);
     append_xdr(out, 5, agent_.family == IpFamily::kV4 ? 1 : 2);
     append_bytes(out, ByteView(agent_.bytes).first(agent_.bits() / 8));
     append_xdr(out, raw(self_), ++datagrams_, (Instant::clock::now() - started_) / 1ms, entries.size());
