@@ -57,7 +57,7 @@ def test_flows_spread_from_area_to_area_once_all_borders_are_boxes(make_network,
 
 
 def planned(network, *boxes):
-    """The pairs that `plan` expects to spread, on the map that the first of those has read."""
+    """The links that the first of those has read, and what `plan` makes of them."""
     file = network.frrs[boxes[0]].folder / "map.json"
     file.write_text(network.plantain(boxes[0], "show", "igp", "--map").stdout)
     names = [f"--router={network.name_in_igp(box)}" for box in boxes]
@@ -75,6 +75,7 @@ def test_two_borders_use_their_unnumbered_links_in_both_areas_and_cross_no_stock
     wait_for(lambda: delivers(network) and is_carried(network), "the capture")
     wait_for(lambda: min(map(shares_of(network, FIRST).get, ["e0", "e1"])) > 0.1, "both to be used")
     assert shares_of(network, FIRST)["e2"] < 0.05
+    wait_for(lambda: len(planned(network, FIRST, SECOND)[0]) == 4, "every link to be in the map")
     links, plan = planned(network, FIRST, SECOND)
     assert sorted(link["tags"] for link in links) == [
         ["area 0.0.0.1"], ["area 0.0.0.1"], ["unnumbered"], ["unnumbered", "area 0.0.0.1"]]
@@ -111,11 +112,12 @@ def test_flows_spread_from_level_to_level_once_all_borders_are_boxes(make_networ
     def complaints():
         return " ".join((network.show(FIRST, "igp") or {}).get("unusable", []))
     wait_for(lambda: delivers(network, FAR), "the IGP to carry it", 90)
-    wait_for(lambda: is_carried(network, 2, FAR), "the second area to be joined")
+    wait_for(lambda: f"{stock.customer_address(stock.CARRIED, FAR, 0)}/27" in network.run_in(2, "ip route")
+             and is_carried(network, 2, FAR), "the second area to be joined")
     wait_for(lambda: "its border r4 is upgraded" in complaints() and "r3" not in complaints(), "the advice")
     wait_for(lambda: not is_carried(network, FIRST, FAR) and not is_carried(network, FAR, FIRST),
              "the IGP to keep the first area's traffic")
-    assert planned(network, 2, FIRST, 6)[1]["unjoined"]["pairs"] == 4
+    wait_for(lambda: planned(network, 2, FIRST, 6)[1]["unjoined"]["pairs"] == 4, "the plan to agree")
 
     for router in 1, 3:
         upgrade(network, router, patient)
