@@ -25,6 +25,7 @@
 #include "daemon/status/policy_log.hpp"
 #include "daemon/status/prober.hpp"
 #include "daemon/status/recorder.hpp"
+#include "daemon/status/sflow_agent.hpp"
 #include "daemon/status/snapshots.hpp"
 
 namespace plantain {
@@ -73,6 +74,7 @@ class Router final : private ControlShell {
   void follow(PortNumber port, const Endpoint& to) override { sockets_.follow(port, to); }
   void fill_random(MutableByteView bytes) override;
   unsigned workers() const override { return data_.workers(); }
+  Bytes profile() const override { return profile_; }
   void reserve_sequence(Sequence limit) override;
   void report(const LinkStateEvent& event) override;
   void will_store(const Advert& advert) override { recorder_.will_store(advert, now_); }
@@ -108,6 +110,7 @@ class Router final : private ControlShell {
   std::optional<StopWatch> stop_;
   bool may_go_ = false;
   PathSettings path_settings_;
+  Bytes profile_;
   Endpoint listen_;
   PortInterfaces interfaces_;
 
@@ -126,6 +129,7 @@ class Router final : private ControlShell {
   const std::shared_ptr<StrandSources> strand_sources_;  // Null without [igp].
   DataPlane data_;
   Prober prober_{data_};
+  SflowAgent sflow_{data_};
   StateFolder& state_;
   std::optional<RouterSettings> unpresumed_;
   std::vector<PortNumber> last_drained_;  // By the neighbours' word, while the disk does not answer.
