@@ -174,3 +174,40 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} could not use its state folder"
           router: *router
+
+  # What customers get between two edge routers, in each class. It needs a scrape every 30 s or more often.
+  - name: plantain-pairs
+    interval: 1m
+    rules:
+      - record: pair:plantain:loss_ratio1m
+        expr: >
+          sum without (fate) (rate(plantain_pair_packets_total{fate="lost"}[1m]))
+          / (sum without (fate) (rate(plantain_pair_packets_total{fate=~"lost|delivered"}[1m])) > 0)
+
+      # Put your contract's limit here. A minute with no packet of known fate counts neither way.
+      - record: pair:plantain:available1m
+        expr: pair:plantain:loss_ratio1m <= bool 0.01
+
+      - record: pair:plantain:availability30d
+        expr: >
+          sum_over_time(pair:plantain:available_minutes1h[30d]) / sum_over_time(pair:plantain:judged_minutes1h[30d])
+
+      - alert: PlantainPairLosing
+        expr: >
+          sum without (fate) (rate(plantain_pair_packets_total{fate="lost"}[5m]))
+          > 0.01 * sum without (fate) (rate(plantain_pair_packets_total{fate=~"lost|delivered"}[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Customers lose over 1% from {{ $labels.instance }} to {{ $labels.to }} in class {{ $labels.class }}"
+          description: "`plantain show pairs` there has the figures, and `plantain show events` the cause."
+          router: *router
+
+  # So that a month is 720 samples.
+  - name: plantain-pairs-hourly
+    interval: 1h
+    rules:
+      - record: pair:plantain:available_minutes1h
+        expr: sum_over_time(pair:plantain:available1m[59m59s])
+      - record: pair:plantain:judged_minutes1h
+        expr: count_over_time(pair:plantain:available1m[59m59s])

@@ -29,7 +29,7 @@ local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "S
 local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect", [193] = "suspect, cut",
                      [194] = "suspect, neighbour lost" }
 for degree = 0, 7 do conditions[128 + degree] = "lossy, degree " .. degree end
-local record_kinds = { [IP_PACKET] = "IP packet", "Probe", "Probe answer", "Report" }
+local record_kinds = { [IP_PACKET] = "IP packet", "Probe", "Probe answer", "Report", "Pair's note" }
 local marks = { [0] = "none", "off path", "port down", "revisit", "wrong hash", "malformed ID",
                 "stretch blocked" }
 
@@ -156,6 +156,7 @@ flag("record.patient", 8, "Patient")
 flag("record.met_ect1", 16, "Met ECT(1)")
 flag("record.delayed", 64, "Delayed")
 flag("record.detour", 32, "Detour")
+flag("record.colour", 32, "Colour")
 number("record.waited", 1, "Waited (4 ms)")
 other("bytes", "path_id", "Path ID")
 number("path.port", 1, "Port")
@@ -385,7 +386,7 @@ local function dissect_record(range, pinfo, tree)
   branch:add_le(fields["record.stamped_at"], stamp)
   local path_id_size = bits(stamp:le_uint(), 0, 10)
   local flags = record:add_flags(branch, "record.congested", "record.rerouted", "record.completed",
-    "record.patient", "record.met_ect1", "record.detour", "record.delayed")
+    "record.patient", "record.met_ect1", kind == IP_PACKET and "record.colour" or "record.detour", "record.delayed")
   record:add(branch, "record.waited")
   local route = mark ~= 0 and "downgraded" or path_id_size > 0 and "stamped" or "default route"
   branch:append_text(string.format(": %s for router %d, %s", record_kinds[kind] or "?", egress, route))

@@ -9,6 +9,7 @@
 #include "common/base/time.hpp"
 #include "core/forward/edge_policy.hpp"
 #include "core/forward/forwarder.hpp"
+#include "core/forward/pair_book.hpp"
 #include "forward/workload.hpp"
 #include "lab/emulation/random.hpp"
 #include "support/static_network.hpp"
@@ -77,7 +78,8 @@ struct Node : ForwarderShell {
   void judge(const LinkVerdict& /*verdict*/) override {}
   void deliver(ByteView packet) override { delivered.add(packet); }
 
-  Forwarder forwarder{{}, *this};
+  PairBook pairs{1};
+  Forwarder forwarder{{.pairs = &pairs}, *this};
   RouterId next{};
   Heap onward;
   Heap back;
@@ -217,7 +219,7 @@ void run(const Options& options) {
   fmt::print("median ns per packet, by router:");
   for (Node& node : nodes) {
     std::sort(node.nanoseconds_per_packet.begin(), node.nanoseconds_per_packet.end());
-    fmt::print(" {:.0f}", node.nanoseconds_per_packet[options.rounds / 2]);
+    fmt::print(" {:.1f}", node.nanoseconds_per_packet[options.rounds / 2]);
   }
   fmt::print("; {:.1f} underlay bytes per packet at hop {}, both ways; {:.3f}% of {} lost\n",
              1.0 * (nodes[kImpairedSender - 1].bytes_onward + nodes[kImpairedSender].bytes_back) / sent,

@@ -57,6 +57,14 @@ class WiredRouters {
     for (const auto& [id, router] : routers) at(id).install(router.table());
   }
 
+  // With a new forwarder, whose clock is so far ahead. Its links need new sessions.
+  void replace(int id, ForwarderSettings settings, Duration clock_lead) {
+    nodes_[id] = std::make_unique<Node>(*this, id, settings);
+    nodes_[id]->clock_lead = clock_lead;
+    set_time(now_);
+  }
+  Instant now() const { return now_; }
+
   Forwarder& at(int id) { return nodes_.at(id)->forwarder; }
   std::uint64_t drops(int id, PacketDrop reason) { return at(id).counters().packet_drops(reason); }
   std::uint64_t drops(int id, DatagramDrop reason) { return at(id).counters().datagram_drops(reason); }
@@ -146,12 +154,13 @@ class WiredRouters {
 
     WiredRouters& network;
     int id;
+    Duration clock_lead{};
     Forwarder forwarder;
   };
 
   void set_time(Instant now) {
     now_ = now;
-    for (const auto& [id, node] : nodes_) node->forwarder.set_time(now);
+    for (const auto& [id, node] : nodes_) node->forwarder.set_time(now + node->clock_lead);
   }
 
   Instant now_{1h};

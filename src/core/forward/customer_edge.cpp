@@ -4,6 +4,7 @@
 
 #include "core/forward/fragments.hpp"
 #include "core/forward/no_egress.hpp"
+#include "core/forward/pair_counter.hpp"
 #include "core/forward/tcp_frame.hpp"
 
 namespace plantain {
@@ -148,6 +149,9 @@ void CustomerEdge::admit_with_care(MutableByteView packet, RouterId egress, cons
 void CustomerEdge::refuse(ByteView packet, PacketDrop reason) {
   if (observer_ != nullptr) observer_->observe({.packet = packet, .drop = reason});
   counters_.count_drop(reason, packet);
+  if (reason == PacketDrop::kUnreachable || reason == PacketDrop::kRestarting)
+    pairs_.count_refused(
+        named_ != RouterId::kNone ? named_ : table_.prefixes->owner_of(destination_of(packet)), packet);
 }
 
 // The error goes back the way that the packet came, unless that is not where its sender is.

@@ -13,6 +13,8 @@
 
 namespace plantain {
 
+class PairCounter;
+
 class CustomerEdge {
  public:
   using Send = std::function<void(ByteView packet, RouterId egress)>;
@@ -23,8 +25,13 @@ class CustomerEdge {
 
   // `table` is the forwarder's present one, with no part missing.
   CustomerEdge(const ForwardingTable& table, ForwarderShell& shell, ForwardCounters& counters,
-               PacketObserver* observer, Hold hold)
-      : table_(table), shell_(shell), counters_(counters), observer_(observer), hold_(std::move(hold)) {}
+               PairCounter& pairs, PacketObserver* observer, Hold hold)
+      : table_(table),
+        shell_(shell),
+        counters_(counters),
+        pairs_(pairs),
+        observer_(observer),
+        hold_(std::move(hold)) {}
 
   void note_new_table() { lone_.flow.forget(); }
 
@@ -229,6 +236,7 @@ class CustomerEdge {
   const ForwardingTable& table_;
   ForwarderShell& shell_;
   ForwardCounters& counters_;
+  PairCounter& pairs_;
   PacketObserver* const observer_;
   const Hold hold_;
   struct {

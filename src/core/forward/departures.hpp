@@ -11,6 +11,11 @@
 
 namespace plantain {
 
+// kNone if it has entered here.
+inline RouterId ingress_of(const Record& record) {
+  return record.header.hops != 0 ? record.trail[0].router : RouterId::kNone;
+}
+
 class Departures {
  public:
   // Packets may wait from now until end(). `burst` lasts as long, so only what lies elsewhere is copied.
@@ -28,6 +33,7 @@ class Departures {
       added.payload = copy(record.payload);
     }
     arrivals_[count_] = arrival;
+    ingresses_[count_] = ingress_of(record);
     packets_[count_++] = added.payload;
     return !may_wait;
   }
@@ -35,6 +41,7 @@ class Departures {
   std::span<const ByteView> packets() const { return {packets_.data(), count_}; }
   const Record& record(std::size_t index) const { return records_[index]; }  // Without its trail.
   HeldPackets::Arrival arrival(std::size_t index) const { return arrivals_[index]; }
+  RouterId ingress(std::size_t index) const { return ingresses_[index]; }
   void clear() { count_ = copied_ = 0; }
 
  private:
@@ -54,6 +61,7 @@ class Departures {
   std::array<ByteView, kLookupBatch> packets_;
   std::array<Record, kLookupBatch> records_;
   std::array<HeldPackets::Arrival, kLookupBatch> arrivals_;
+  std::array<RouterId, kLookupBatch> ingresses_;
   ScratchBuffer copies_{16 << 10};  // Little enough to stay in the nearest cache.
 };
 

@@ -1,6 +1,7 @@
 #include "core/forward/egress.hpp"
 
 #include "core/forward/ecn.hpp"
+#include "core/forward/pair_counter.hpp"
 
 namespace plantain {
 namespace {
@@ -21,10 +22,10 @@ void ForwarderShell::deliver_frame(const TcpFrame& frame) {
 
 [[gnu::flatten]] void Egress::deliver_departures() {
   if (departures_.packets().empty()) return;
-  edge_.look_up_leaving(departures_.packets(),
-                        [this](std::size_t index, const CustomerEdge::Leaving& leaving) {
-                          deliver(departures_.record(index), departures_.arrival(index), leaving);
-                        });
+  edge_.look_up_leaving(
+      departures_.packets(), [this](std::size_t index, const CustomerEdge::Leaving& leaving) {
+        deliver(departures_.record(index), departures_.ingress(index), departures_.arrival(index), leaving);
+      });
   departures_.clear();
 }
 
@@ -32,14 +33,15 @@ bool Egress::poses_as_host(const Record& record) const {
   return table_.edge && record.header.hops != 0 && table_.edge->poses_as_host(record.payload);
 }
 
-void Egress::deliver(const Record& record, Arrival arrival, const CustomerEdge::Leaving& leaving) {
+void Egress::deliver(const Record& record, RouterId ingress, Arrival arrival,
+                     const CustomerEdge::Leaving& leaving) {
   // A mark that the packet cannot carry stands for a drop (RFC 6040).
   const bool is_dropped = is_congested(record) && (tos_of(record.payload) & kEcnBits) == 0;
   const PacketDrop drop = is_dropped              ? PacketDrop::kQueueFull
                           : poses_as_host(record) ? PacketDrop::kForeignSource
                                                   : edge_.register_delivery(leaving, delay_of(record.header));
   if (!accounts_.settle(record, arrival, {.drop = drop})) return;
-  count_delivered(record, 1);
+  count_delivered(record, ingress, 1);
   changes_ecn(record) ? deliver_with_signal(record) : shell_.deliver(record.payload);
 }
 
@@ -55,12 +57,13 @@ bool Egress::deliver_whole(const Record& record, const TcpFrame& frame, Arrival 
       !edge_.register_frame(frame, delay_of(record.header)))
     return false;
   accounts_.settle_frame(record, frame, arrival, PortNumber::kNone);
-  count_delivered(record, frame.segments());
+  count_delivered(record, ingress_of(record), frame.segments());
   shell_.deliver_frame(frame);
   return true;
 }
 
-void Egress::count_delivered(const Record& record, std::size_t packets) {
+void Egress::count_delivered(const Record& record, RouterId ingress, std::size_t packets) {
+  pairs_.count_delivered(ingress, record, packets);
   counters_.packets[PacketTotal::kDelivered].add(packets);
   counters_.packets[PacketTotal::kDeliveredMarked].add(record.header.mark != 0 ? packets : 0);
 }

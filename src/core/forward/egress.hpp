@@ -12,8 +12,8 @@ class Egress {
   using Arrival = HeldPackets::Arrival;
 
   Egress(const ForwardingTable& table, ForwarderShell& shell, ForwardCounters& counters,
-         PacketAccounts& accounts, CustomerEdge& edge)
-      : table_(table), shell_(shell), counters_(counters), accounts_(accounts), edge_(edge) {}
+         PacketAccounts& accounts, CustomerEdge& edge, PairCounter& pairs)
+      : table_(table), shell_(shell), counters_(counters), accounts_(accounts), edge_(edge), pairs_(pairs) {}
 
   // Between these two, which `burst` outlasts, packets may wait for each other.
   void begin(ByteView burst) { departures_.begin(burst); }
@@ -40,15 +40,16 @@ class Egress {
  private:
   void deliver_departures();
   bool poses_as_host(const Record& record) const;
-  void deliver(const Record& record, Arrival arrival, const CustomerEdge::Leaving& leaving);
+  void deliver(const Record& record, RouterId ingress, Arrival arrival, const CustomerEdge::Leaving& leaving);
   [[gnu::noinline]] void deliver_with_signal(const Record& record);
-  void count_delivered(const Record& record, std::size_t packets);
+  void count_delivered(const Record& record, RouterId ingress, std::size_t packets);
 
   const ForwardingTable& table_;
   ForwarderShell& shell_;
   ForwardCounters& counters_;
   PacketAccounts& accounts_;
   CustomerEdge& edge_;
+  PairCounter& pairs_;
   Departures departures_;
 };
 

@@ -14,6 +14,7 @@
 #include "core/forward/lane_choice.hpp"
 #include "core/forward/next_hop.hpp"
 #include "core/forward/no_egress.hpp"
+#include "core/forward/pair_counter.hpp"
 #include "core/forward/path_following.hpp"
 #include "core/forward/prefix_table.hpp"
 #include "core/forward/probes.hpp"
@@ -144,6 +145,7 @@ class Forwarder::Engine {
 
   void set_short_of_memory(bool is_short) { is_short_of_memory_ = is_short; }
   Probes& probes() { return probes_; }
+  PairCounter& pairs() { return pairs_; }
   Links& links() { return links_; }
   SenderSignals& signals() { return signals_; }
   const ForwardCounters& counters() const { return counters_; }
@@ -178,6 +180,7 @@ class Forwarder::Engine {
     if (crossing.has_signal)
       record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing);
     if (record.header.kind == RecordKind::kLinkReport) return courier_.carry(record);
+    if (record.header.kind == RecordKind::kPairNote) return pairs_.carry(record);
     accounts_.count_in(crossing.port, record.payload.size());
     note_delays(record, crossing, may_hold ? input_wait_ : 0ns);
     signal_if_due(record);
@@ -251,6 +254,7 @@ class Forwarder::Engine {
     DataLink* const link = lane_for(record, port);
     ClassQueue* const queue = link->queue_for_frame(tos);
     if (queue == nullptr || is_short_of_memory_ || size + kTrailHopSize > kMaxFrameRecordSize) return false;
+    if (record.header.hops == 0 && !pairs_.colour(record.header, tos, frame.segments())) return false;
     accounts_.settle_frame(record, frame, arrival, port);
     counters_.passed_on.add(arrival.port != PortNumber::kNone ? frame.segments() : 0);
     counters_.packets[PacketTotal::kSentInFrames].add(frame.segments());
@@ -354,7 +358,7 @@ class Forwarder::Engine {
 
   void take_back(const ReturnedRecord& returned) {
     const auto header = load<RecordHeader>(returned.bytes.data());
-    if (header.kind == RecordKind::kLinkReport) return;
+    if (header.kind == RecordKind::kLinkReport || header.kind == RecordKind::kPairNote) return;
     if (!returned.is_undelivered) {
       counters_.packet_drops[PacketDrop::kUnacknowledged].add(returned.packets - 1);
       return counters_.count_drop(PacketDrop::kUnacknowledged, {}, header.egress);
@@ -372,6 +376,7 @@ class Forwarder::Engine {
     record.header.size -= kTrailHopSize;
     record.trail = {record.trail.bytes().data(), record.header.hops};
     record.header.add_wait(returned.kept);
+    if (record.header.hops == 0 && record.header.kind == RecordKind::kIpPacket) pairs_.take_back(record);
     counters_.packets[PacketTotal::kTakenBack].add();
     if (table_.mode == Mode::kMultipath) undo_own_steering(record);
     const Arrival arrival{returned.port, Downgrade{record.header.mark}, true};
@@ -633,6 +638,7 @@ class Forwarder::Engine {
         return egress_.add(record, arrival);
       }
     }
+    if (record.header.hops == 0 && is_customers) pairs_.count_entry(record, tos, decision.drop);
     if (!accounts_.settle(record, arrival, decision)) return;
     counters_.passed_on.add(is_customers && arrival.port != PortNumber::kNone);
     send(record, {link, queue, {table_.self, in_trail}, {}, tos});
@@ -711,6 +717,7 @@ class Forwarder::Engine {
   Links links_;
   NextHop next_hop_{table_, links_.next_routers(), counters_, settings_.legacy_routing};
   ReportCourier courier_{table_, links_, next_hop_};
+  PairCounter pairs_{settings_.pairs, settings_.links.worker, table_, links_, next_hop_};
   HeldPackets held_{kMostHeldBytes};
   HeldPackets waiting_{kMostWaitingBytes};
   WaitingRoom for_routers_{kMostBytesForRouters, WaitingRoom::kLongestInAll};
@@ -727,11 +734,11 @@ class Forwarder::Engine {
   SenderSignals signals_;
   // With their egresses. They leave later, since one may arise while the held packets are being sifted.
   std::vector<std::pair<RouterId, Bytes>> errors_;
-  CustomerEdge edge_{table_, shell_, counters_, settings_.observer,
-                     std::bind_front(&Engine::wait_to_enter, this)};
+  CustomerEdge edge_{
+      table_, shell_, counters_, pairs_, settings_.observer, std::bind_front(&Engine::wait_to_enter, this)};
   PacketAccounts accounts_{table_, counters_, settings_.observer};
   Probes probes_{table_, shell_, std::bind_front(&Engine::originate, this)};
-  Egress egress_{table_, shell_, counters_, accounts_, edge_};
+  Egress egress_{table_, shell_, counters_, accounts_, edge_, pairs_};
 };
 
 Forwarder::Forwarder(ForwarderSettings settings, ForwarderShell& shell)
@@ -754,6 +761,7 @@ void Forwarder::inject_frame(MutableByteView frame, Duration waited, RouterId na
   engine_->inject_frame(frame, waited, named);
 }
 void Forwarder::send_probe(const Probe& probe) { engine_->probes().send(probe); }
+void Forwarder::send_pair_note(RouterId to, Bytes note) { engine_->pairs().send_note(to, std::move(note)); }
 Instant Forwarder::advance() { return engine_->advance(); }
 
 void Forwarder::note_overflow() { engine_->links().note_overflow(); }

@@ -14,6 +14,7 @@
 
 namespace plantain {
 
+class PairBook;
 class TcpFrame;
 
 // What one router did with one customer packet. The views last only for the call.
@@ -76,6 +77,7 @@ struct ForwarderSettings {
   LinkSettings links;
   PacketObserver* observer = nullptr;
   ForeignRouting legacy_routing = nullptr;  // An upgraded router ignores it.
+  PairBook* pairs = nullptr;                // Without it, no pair is counted.
 };
 
 class Forwarder {
@@ -101,6 +103,7 @@ class Forwarder {
   // The same for the bytes of one TcpFrame.
   void inject_frame(MutableByteView frame, Duration waited = {}, RouterId named = RouterId::kNone);
   void send_probe(const Probe& probe);
+  void send_pair_note(RouterId to, Bytes note);
   // Polls the neighbour at once, to find out whether it still answers.
   void check_link(PortNumber port);
 

@@ -45,7 +45,7 @@ inline StreamPiece piece_in(ByteView body) {
 }
 
 // A router passes on a kind that it does not know, and the egress drops it.
-enum class RecordKind : std::uint8_t { kIpPacket, kProbe, kProbeAnswer, kLinkReport };
+enum class RecordKind : std::uint8_t { kIpPacket, kProbe, kProbeAnswer, kLinkReport, kPairNote };
 
 struct StampPlace {
   static constexpr std::size_t kLongestId = 1023;
@@ -64,6 +64,7 @@ struct RecordHeader {
   static constexpr std::uint8_t kPatient = 8;    // It waits for a link in doubt on its path (rule M7).
   static constexpr std::uint8_t kMetEct1 = 16;   // The egress turns ECT(0) into ECT(1).
   static constexpr std::uint8_t kDetour = 32;    // It is a report whose payload is a Detour.
+  static constexpr std::uint8_t kColour = 32;    // The same bit, in a customer's packet (rule P11).
   static constexpr std::uint8_t kDelayed = 64;   // It has waited somewhere on its way (rule P3).
   static constexpr std::uint8_t kFrame = 128;    // Its payload is a TcpFrame (rule P10).
   static constexpr Duration kWaitedUnit = 4ms;

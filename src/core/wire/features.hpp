@@ -22,8 +22,11 @@ inline constexpr std::uint32_t kSharesBundles = 1 << 9;
 // It takes all links of a router that is accused for suspect (rule L16).
 inline constexpr std::uint32_t kHeedsAccusations = 1 << 10;
 
+// It counts what each ingress sends it, and answers their notes (rule P11). It needs no other router.
+inline constexpr std::uint32_t kCountsPairs = 1 << 11;
+
 // Of this release.
-inline constexpr std::uint32_t kFeatures = kBaseFeatures | kSharesBundles | kHeedsAccusations;
+inline constexpr std::uint32_t kFeatures = kBaseFeatures | kCountsPairs | kSharesBundles | kHeedsAccusations;
 
 inline std::uint32_t features_of(const Advert& first_part) {
   return ByteReader(first_part.item(AdvertItem::kFeatures)).read<std::uint32_t>();

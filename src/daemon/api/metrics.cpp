@@ -231,15 +231,40 @@ void write_packets(Exposition& out, const HealthSnapshot& health) {
       .sample(health.send_failures);
 }
 
+void write_pairs(Exposition& out, const ListedPairs& pairs) {
+  const auto fates = [&](const PacketFates& packets, const std::string& labels) {
+    out.sample(packets.delivered, labels + ',' + label("fate", "delivered"));
+    out.sample(packets.lost, labels + ',' + label("fate", "lost"));
+    out.sample(packets.unknown, labels + ',' + label("fate", "unknown"));
+  };
+  const auto labels_of = [&](const PairFigures& row) {
+    return fmt::format("{},{},{}", label("to", pairs.names.at(row.to)), label("to_id", raw(row.to)),
+                       label("class", kTrafficClassWords.at(raw(row.traffic_class))));
+  };
+  out.family("pair_packets_total", "Customers' packets for the busiest and the lossiest egresses.");
+  for (const PairFigures& row : pairs.rows) fates(row.total, labels_of(row));
+  out.family("pair_delay_seconds", "Their latest mean delay, one way, where it is known.");
+  for (const PairFigures& row : pairs.rows) {
+    if (row.delay) out.sample(*row.delay, labels_of(row));
+  }
+  out.family("pair_behind_seconds", "The age of the oldest of them that is not yet counted.");
+  for (const PairFigures& row : pairs.rows) out.sample(row.behind / 1.0s, labels_of(row));
+  out.family("pairs_left_out", "Egresses and classes that are not listed.").sample(pairs.left_out);
+  out.family("all_pairs_packets_total", "Customers' packets for all egresses, listed or not.");
+  for (std::size_t index = 0; index < kTrafficClasses; ++index)
+    fates(pairs.totals.at(index), label("class", kTrafficClassWords.at(index)));
+}
+
 }  // namespace
 
-std::string metrics_text(const HealthSnapshot& health) {
+std::string metrics_text(const HealthSnapshot& health, const ListedPairs& pairs) {
   Exposition out;
   write_router(out, health);
   write_topology(out, health);
   write_classes(out, health);
   write_ports(out, health);
   write_packets(out, health);
+  write_pairs(out, pairs);
   return out.take();
 }
 

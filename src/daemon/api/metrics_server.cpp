@@ -10,7 +10,8 @@ namespace plantain {
 std::unique_ptr<StreamServer> serve_metrics(const Endpoint& address, Requests& requests) try {
   return serve_http(bind_tcp(address), [&requests](const HttpRequest& request) -> HttpReply {
     if (request.path != "/metrics") return {404, "Only GET /metrics is served.\n"};
-    return {.body = metrics_text(requests.health()), .type = "text/plain; version=0.0.4; charset=utf-8"};
+    return {.body = metrics_text(requests.health(), requests.listed_pairs()),
+            .type = "text/plain; version=0.0.4; charset=utf-8"};
   });
 } catch (const std::system_error& error) {
   spdlog::error("running without metrics: {}", error.what());

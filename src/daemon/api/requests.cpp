@@ -10,6 +10,7 @@
 #include "daemon/admin/hex.hpp"
 #include "daemon/api/health_views.hpp"
 #include "daemon/api/history_views.hpp"
+#include "daemon/api/pairs_view.hpp"
 #include "daemon/api/topology_views.hpp"
 #include "daemon/config/config_json.hpp"
 #include "daemon/igp/igp_state.hpp"
@@ -38,6 +39,7 @@ void require_known_members(const json& request, const std::string& command) {
       {"neighbors", {}},
       {"links", {}},
       {"demands", {}},
+      {"pairs", {"router", "catch_up"}},
       {"events", past},
       {"drops", past},
       {"exits", {}},
@@ -149,6 +151,7 @@ json Requests::answer(const json& request, std::uint64_t number) {
   if (command == "counters") return counters_view(health());
   if (command == "neighbors") return neighbors_view(health(), topology().directory());
   if (command == "demands") return demands_view(health(), topology().directory());
+  if (command == "pairs") return pairs(request);
   if (command == "database") return list(request, &TopologyViews::advertised, max_prefixes_in(request));
   if (command == "routes") return list(request, &TopologyViews::route, max_prefixes_in(request));
   if (command == "paths") return list(request, &TopologyViews::paths, 0);
@@ -169,6 +172,31 @@ json Requests::answer(const json& request, std::uint64_t number) {
 
 HealthSnapshot Requests::health() {
   return router_.inbox().call([&] { return router_.health(); });
+}
+
+ListedPairs Requests::listed_pairs() {
+  ListedPairs listed(
+      router_.inbox().call([&] { return router_.pair_meter().figures(Instant::clock::now()); }));
+  router_.inbox().call([&] {
+    for (const PairFigures& row : listed.rows) listed.names[row.to] = router_.name_of(row.to);
+  });
+  return listed;
+}
+
+json Requests::pairs(const json& request) {
+  const TopologyViews views = topology();
+  std::optional<RouterId> egress;
+  if (request.contains("router")) egress = views.resolve(text_of(request, "router"));
+  const bool must_catch_up = !request.contains("catch_up") || flag_of(request, "catch_up");
+  const auto [figures, is_catching_up] = router_.inbox().call([&] {
+    PairMeter& meter = router_.pair_meter();
+    if (must_catch_up) meter.catch_up(egress, Instant::clock::now());
+    return std::pair(meter.figures(Instant::clock::now()), meter.is_catching_up());
+  });
+  return {{"from", views.directory().unique_names().at(views.self())},
+          {"pairs", pairs_view(figures, egress, views.directory())},
+          {"unread", health().data.io(IoEvent::kAccessOverflow)},
+          {"is_catching_up", is_catching_up}};
 }
 
 TopologyViews Requests::topology() { return topology({}); }

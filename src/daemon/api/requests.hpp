@@ -17,6 +17,7 @@ class Reloader;
 class Router;
 class TopologyViews;
 struct HealthSnapshot;
+struct ListedPairs;
 struct WantedPrefixes;
 
 class Requests {
@@ -26,6 +27,7 @@ class Requests {
   // Of two changes to one setting, that with the higher `number` stands, whichever is carried out first.
   nlohmann::json answer(const nlohmann::json& request, std::uint64_t number);
   HealthSnapshot health();
+  ListedPairs listed_pairs();
 
  private:
   using View = nlohmann::json (TopologyViews::*)(RouterId) const;
@@ -34,6 +36,7 @@ class Requests {
   TopologyViews topology(const WantedPrefixes& wanted);
   nlohmann::json list(const nlohmann::json& request, View view, std::size_t max_prefixes);
   nlohmann::json history(const nlohmann::json& request, bool with_events);
+  nlohmann::json pairs(const nlohmann::json& request);
   nlohmann::json probe(const nlohmann::json& request);
   nlohmann::json set_cost(const nlohmann::json& request, std::uint64_t number);
   nlohmann::json set_drained(const nlohmann::json& request, std::uint64_t number, bool drained);

@@ -81,6 +81,11 @@ std::chrono::microseconds wall_clock() {
   return std::chrono::floor<std::chrono::microseconds>(std::chrono::system_clock::now().time_since_epoch());
 }
 
+bool counts_pairs(const ControlPlane& plane, RouterId router) {
+  const Advert* first = plane.database().find({router, 0});
+  return first != nullptr && (features_of(*first) & kCountsPairs) != 0;
+}
+
 // Work on a drained router or link often includes a restart, which must not bring the traffic back.
 RouterSettings with_drains(RouterSettings settings, const std::set<Drain>& drains) {
   for (const Drain drain : drains) {
@@ -109,6 +114,9 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& fo
       customers_(config, succession_),
       strand_sources_(config.igp ? std::make_shared<StrandSources>() : nullptr),
       data_(data_plane_settings(config, customers_, underlay_, strand_sources_), wiring.rewire_worker),
+      pair_meter_(
+          data_.pair_book(), [this](RouterId id) { return counts_pairs(plane_, id); }, randombytes_random(),
+          now_),
       state_(folder),
       recorder_(config.router.id, plane_, data_, now_),
       on_event_(wiring.on_event),
@@ -192,6 +200,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   sockets_.flush();
   if (on_turn_end_) on_turn_end_();
   recorder_.end_turn(now_);
+  if (pair_meter_.is_due(now_)) data_.send_pair_notes(pair_meter_.tick(now_, time_of_day(now_)));
   choose_slice();
   watchdog_.feed(data_.overdue(now_), now_);
   standby_.look(plane_, now_);
@@ -499,6 +508,7 @@ void Router::publish(std::shared_ptr<const ForwardingTable> table) {
   customers_.tell_host(*table, igp_ && stop_);
   if (igp_agent_ && new_routes) igp_agent_->note_routes(table->routes);
   recorder_.note_table(*table);
+  if (new_routes && table->routes) pair_meter_.note_routes(table->routes, now_);
   if (new_routes) convergence_.published_routes(now_, std::chrono::steady_clock::now());
 }
 

@@ -10,6 +10,7 @@
 
 #include "core/control/control_plane.hpp"
 #include "core/control/stop_watch.hpp"
+#include "core/forward/pair_meter.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/host/customer_side.hpp"
 #include "daemon/host/succession.hpp"
@@ -64,6 +65,8 @@ class Router final : private ControlShell {
   HistorySnapshot history(Instant since, std::size_t most) { return recorder_.snapshot(since, most, now_); }
   void note(RouterNews::Kind event) { recorder_.note(event, now_); }
   Prober& prober() { return prober_; }
+  std::string name_of(RouterId router) const { return recorder_.name_of(router); }
+  PairMeter& pair_meter() { return pair_meter_; }
 
  private:
   void send(PortNumber port, Channel channel, ByteView datagram) override;
@@ -126,6 +129,7 @@ class Router final : private ControlShell {
   const std::shared_ptr<StrandSources> strand_sources_;  // Null without [igp].
   DataPlane data_;
   Prober prober_{data_};
+  PairMeter pair_meter_;
   StateFolder& state_;
   std::optional<RouterSettings> unpresumed_;
   std::vector<PortNumber> last_drained_;  // By the neighbours' word, while the disk does not answer.

@@ -32,6 +32,7 @@ class Recorder {
 
   HistorySnapshot snapshot(Instant since, std::size_t most_events, Instant now);
   std::map<RouterId, std::string> neighbor_names() const;
+  std::string name_of(RouterId router) const { return names_.name_of(router); }
   const EventCounts& counts() const { return log_.counts(); }
 
  private:

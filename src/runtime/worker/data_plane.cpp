@@ -85,6 +85,15 @@ LinkFigures DataPlane::link_figures(PortNumber port) const {
   return total;
 }
 
+PairBook& DataPlane::pair_book() { return parts_->mail.pairs; }
+
+void DataPlane::send_pair_notes(std::vector<std::pair<RouterId, Bytes>> notes) {
+  if (notes.empty()) return;
+  parts_->mail.tasks.front().put([notes = std::move(notes)](Forwarder& forwarder) {
+    for (const auto& [to, note] : notes) forwarder.send_pair_note(to, note);
+  });
+}
+
 void DataPlane::send_probe(Probe probe) {
   parts_->mail.tasks.front().put(
       [probe = std::move(probe)](Forwarder& forwarder) { forwarder.send_probe(probe); });

@@ -64,6 +64,9 @@ class DataPlane {
   DataPlaneCounters counters() const;
   LinkFigures link_figures(PortNumber port) const;
 
+  PairBook& pair_book();
+  void send_pair_notes(std::vector<std::pair<RouterId, Bytes>> notes);
+
   void send_probe(Probe probe);
   // Polls as readable while answers wait.
   int probe_answer_descriptor() const;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/forward/forwarder.hpp"
+#include "core/forward/pair_book.hpp"
 #include "runtime/base/mailbox.hpp"
 #include "runtime/worker/access.hpp"
 #include "runtime/worker/data_plane.hpp"
@@ -15,13 +16,14 @@ namespace plantain {
 struct WorkerMail {
   using Task = std::function<void(Forwarder&)>;
 
-  explicit WorkerMail(unsigned workers) : tasks(workers), read_until(workers) {}
+  explicit WorkerMail(unsigned workers) : tasks(workers), read_until(workers), pairs(workers) {}
 
   std::vector<Mailbox<Task>> tasks;  // By worker.
   // By worker: it has read all that came before this. Each looks at its inputs every kReviewInterval.
   std::vector<std::atomic<Instant>> read_until;
   Mailbox<ProbeAnswer> answers;
   Mailbox<LinkVerdict> verdicts;
+  PairBook pairs;
 };
 
 class Worker final : ForwarderShell {

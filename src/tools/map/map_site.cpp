@@ -104,11 +104,15 @@ HttpReply MapSite::paths(std::string_view pair) {
   // A name goes before an id, which may be another router's name.
   const std::string name = to->at("name");
   const std::string id = to->at("id").dump();
-  const json paths =
-      is_own
-          ? paths_in_use(ask_({{"command", "paths"}, {"router", name.ends_with('#' + id) ? id : name}}).at(0))
-          : planned_paths(seen->network, from - routers.begin(), to - routers.begin());
-  return {.body = json{{"in_use", is_own}, {"paths", paths}}.dump(), .type = kJsonType};
+  json reply{{"in_use", is_own}};
+  if (is_own) {
+    const std::string& router = name.ends_with('#' + id) ? id : name;
+    reply["paths"] = paths_in_use(ask_({{"command", "paths"}, {"router", router}}).at(0));
+    reply["service"] = ask_({{"command", "pairs"}, {"router", router}}).at("pairs");
+  } else {
+    reply["paths"] = planned_paths(seen->network, from - routers.begin(), to - routers.begin());
+  }
+  return {.body = reply.dump(), .type = kJsonType};
 }
 
 HttpReply MapSite::answer(const HttpRequest& request) try {

@@ -1,6 +1,7 @@
 """`plantain map`, in a real browser."""
 import contextlib
 import json
+import re
 import signal
 import socketserver
 import subprocess
@@ -182,6 +183,29 @@ def test_a_pair_is_chosen_by_two_clicks_or_by_names_as_people_type_them(square, 
     type_pair(browser, "d", "x")
     await_texts(browser, "#paths-note", ["No router is named x."].__eq__)
     assert texts(browser, "#shares li") == texts(browser, "#map .hop") == []
+
+
+def test_the_chosen_pair_shows_its_customers_loss_and_delay(network, browser):
+    a, b, c = network.build("ab bc")
+    b.config["port"][1]["capacity_mbps"] = 1
+    network.start()
+    with watching(browser, network, a.socket):
+        click_routers(browser, 0, 2)
+        await_texts(browser, "#service li", ["No customer's packet has been counted between them."].__eq__)
+        with contextlib.closing(Torrent(Customer(a), "10.3.0.1")):
+            await_texts(browser, "#service li", lambda lines: re.fullmatch(
+                r"default: lately [1-9]\d\.\d\d% lost, [\d.]+ ms; in all [\d,]+ of [\d,]+ packets lost",
+                "".join(lines)))
+
+        def agrees(lines):
+            row, = a.ask("pairs")["pairs"]
+            return "".join(lines).endswith(f"in all {row['lost']:,} of {row['sent']:,} packets lost")
+
+        await_texts(browser, "#service li", agrees)
+        type_pair(browser, "c", "a")
+        await_texts(browser, "#service li", ["Only c knows its customers' loss and delay."].__eq__)
+        type_pair(browser, "c", "")
+        await_texts(browser, "#service li", [].__eq__)
 
 
 def test_the_map_follows_the_window_and_the_keyboard_and_cannot_be_lost(square, browser):

@@ -9,7 +9,7 @@ import urllib.parse
 
 import pytest
 
-from customers import Customer
+from customers import Customer, Stream
 from routers import PORT, wait_for
 
 
@@ -26,6 +26,12 @@ def get(address, target, method="GET"):
 def samples(router):
     lines = get(router.address, "/metrics")[1].splitlines()
     return {name: float(value) for name, value in (line.rsplit(" ", 1) for line in lines if line[0] != "#")}
+
+
+def measure_pair(a, b):
+    """Traffic goes on until the network closes."""
+    a.network.own(Stream(Customer(a), Customer(b)))
+    wait_for(lambda: any("pair_delay" in name for name in samples(a)), "the pair's figures")
 
 
 @pytest.mark.parametrize("legacy", ["", "a"])
@@ -86,10 +92,11 @@ def test_a_router_runs_without_metrics_if_told_to_or_if_the_address_is_taken(net
 def test_the_example_alerts_are_valid_and_name_only_real_metrics(network, repository):
     alerts = repository / "packaging" / "alerts.yml"
     subprocess.run(["promtool", "check", "rules", alerts], check=True)
-    a, _ = network.build("ab")
+    a, b = network.build("ab")
     a.config["port"][0]["standby"] = True
     a.config["class"] = [{"dscp": [46]}]
     network.start()
+    measure_pair(a, b)
     text, rules = get(a.address, "/metrics")[1], alerts.read_text()
     for name in re.findall(r"plantain_\w+", rules):
         assert re.search(f"^{name}[{{ ]", text, re.MULTILINE), name
@@ -181,7 +188,9 @@ def test_every_query_of_the_dashboard_gets_data_from_prometheus(network, reposit
     panels = json.loads((repository / "packaging" / "dashboard.json").read_text())["panels"]
     with scraping(network, repository) as query:
         c.kill()
-        Customer(a).send("192.0.2.1", b"lost")
+        sender = Customer(a)
+        sender.send("192.0.2.1", b"lost")
+        network.own(Stream(sender, Customer(b)))
         results = {}
         for panel in panels:
             target, = panel["targets"]
@@ -195,11 +204,12 @@ def test_every_query_of_the_dashboard_gets_data_from_prometheus(network, reposit
 
 
 def test_each_alert_is_raised_by_its_own_trouble_and_names_the_router_and_link(network, repository):
-    a, _ = network.build("ab")
+    a, b = network.build("ab")
     a.config["port"][0].update(standby=True, description="Fibre 12")
     a.config["class"] = [{"dscp": [46]}]
     network.link(*network.routers)
     network.start()
+    measure_pair(a, b)
     rules = repository / "packaging" / "alerts.yml"
     healthy = {name: f"{value:f}x30" for name, value in samples(a).items()} | {"up": "1x30"}
     on, off, rising = "1x30", "0x30", "0+600x30"
@@ -213,7 +223,8 @@ def test_each_alert_is_raised_by_its_own_trouble_and_names_the_router_and_link(n
         "CannotSpread": ('disjoint_pair="impossible"', on), "ClassNotHonoured": ("class_dest", on),
         "StandbyNotIdle": ("link_standby", on), "StarvedOfCpu": (r"beat_lateness.*\+Inf", rising),
         "HostLosesPackets": ("delivery_failed", rising), "RoutesLeftOut": ("routes_left_out", on),
-        "ReloadUndone": ("reload_undone", on), "StateFolderFailing": ("state_failures", on)}
+        "ReloadUndone": ("reload_undone", on), "StateFolderFailing": ("state_failures", on),
+        "PairLosing": ('_pair_packets.*"lost"', rising)}
     assert set(troubles) == set(re.findall(r"alert: Plantain(\w+)", rules.read_text()))
 
     def scraped(name, instance):

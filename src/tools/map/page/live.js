@@ -90,7 +90,20 @@ function showEvents(events) {
       html("span", {}, html("b", {}, what), html("span", { class: "quiet" }, why && `: ${why}`)))).reverse());
 }
 
-function listPaths(paths, note) {
+function describeService(row) {
+  const loss = row.latest_loss_ratio === null ? "loss unknown" : `${percent(row.latest_loss_ratio, 2)} lost`;
+  const delay = row.delay_ms === null ? "delay unknown" : `${row.delay_ms.toFixed(1)} ms`;
+  const lost = row.lost === null ? `at least ${count(row.lost_at_least)}` : count(row.lost);
+  return `${row.class.replace("_", " ")}: lately ${loss}, ${delay}; in all ${lost} of ${counted(row.sent, "packet")} lost`;
+}
+
+function serviceOf({ service }, from) {
+  if (!service) return [`Only ${from.name} knows its customers' loss and delay.`];
+  return service.length > 0 ? service.map(describeService) : ["No customer's packet has been counted between them."];
+}
+
+function listPaths(paths, note, service = []) {
+  showList("service", service);
   ifChanged("paths", paths, () => {
     map.show(paths);
     byId("shares").replaceChildren(...paths.map((path, number) => {
@@ -125,7 +138,7 @@ function showAnswer(answer, [from, to]) {
   }));
   listPaths(paths, paths.length === 0 ? "No route joins them."
     : answer.in_use ? "Shares of flows, as they are now. Point at a path to single it out."
-    : `As ${from.name} would plan them afresh. Only it knows how load has moved their shares.`);
+    : `As ${from.name} would plan them afresh. Only it knows how load has moved their shares.`, serviceOf(answer, from));
 }
 
 async function showPaths() {
