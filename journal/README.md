@@ -424,6 +424,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [Running 420 routers on four cores](lab-fit.md)
 - [Traffic with no table, and hosts with no coordinator](lab-traffic.md)
 - [The live map](live-map.md)
+- [Loss and delay between edge routers](pair-loss-and-delay.md)
 - [What `plan` says a rollout carries](plan-capacity.md)
 - [The plan's loads come from the routers' own balancing](plan-runs-the-routers.md)
 - [Loads and losses in Mbit/s](plan-what-if.md)

@@ -1,0 +1,46 @@
+# Loss and delay between edge routers
+
+**The problem.** On a full link, ICMP showed no loss at 0.3 ms while a customer lost 42% at 17 ms, and `plantain ping` showed 11.5%. Queues spare light flows, so only customers' own packets tell the truth.
+
+## What a packet can carry
+
+A record has its ingress, as the first entry of its trail, and its class, in its DSCP. It has no sequence number or time from end to end: links' counters start anew at each hop.
+All eight flags were taken, but 32 had a meaning only on reports, and 0.10.0 passes it on. That one bit is the colour of alternate marking (RFC 9341). Nothing grew.
+
+| Option | Why not |
+| --- | --- |
+| A count sent within the stream (RFC 6374) | Several paths and repair carry packets past it. |
+| A trailer with a sequence number or time | 0.10.0 in transit drops a full-size packet that has one. |
+| Colours by the time of day, as in the RFC | Loss would be wrong wherever a clock is. |
+
+So the ingress alone changes a pair's colour, waits 1.5 s, asks for the egress's count, and changes it again only once it has the answer. Cause and effect replace clocks.
+Counts are never reset, so a lost note or a partition only makes a block longer. These options were weighed on paper, and not built.
+
+## Delay with the same bit
+
+| Option | Why not |
+| --- | --- |
+| The mean of all packets' times (the RFC's "mean delay") | A loss early in a block of 4 s moves it by far more than the delay. |
+| The first packets of a block | They find a burst's queue empty, and the first to arrive took the fastest path. |
+| Packets chosen by a hash at both ends | A hash for every packet |
+| A probe behind a customer's packet | It is a light flow again. |
+
+Once a colour has been counted it lies idle. So the ingress gives it to one packet every 250 ms, and both ends note those packets' hashes and times. A frame is cut if its first segment is chosen.
+
+Half the round trip is wrong where the ways differ, and the time of day where clocks do. Each exchange bounds the clocks' difference. The time of day is used if it lies within the bounds, and their middle if not.
+
+## Restarts
+
+An egress's answer says when it started. What it may have delivered in its last life is unknown, and not lost.
+A restarted ingress is harder, since its packets look like its last life's. A note ahead of its first packet would race with it, and cost a note for every pair.
+The egress instead keeps its counts of the moment when that router last went out of reach, and the ingress takes them as zero if the times prove that this was its restart.
+
+`lost` could have been null for ever after one restart, or a bound that passes for a count. It is null while the unknown part is over 1%.
+
+## Notes
+
+They first were to go as links' reports do, in the expedited class. But a link is costed out if its underlay shuts out a class in use (rule L5), so measuring could have taken a sound link from customers who send no voice.
+They take the default class, and skip its queue's judgement, or the fullest link would hide its own loss.
+
+With 3,000 edges, a question and an answer for every pair every 4 s would be 4.5 million notes a second, whatever the traffic. Hence the allowance, and catching up when an operator asks.
+The simulator runs no meter, so its runs are as before.
