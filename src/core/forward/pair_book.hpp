@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <utility>
 
 #include "common/base/counter.hpp"
 #include "core/wire/pair_note.hpp"
