@@ -203,15 +203,15 @@ def test_an_egress_that_stands_still_is_said_to_be_unknown_until_it_answers(netw
 
 
 def test_the_rules_give_a_months_availability(tmp_path, repository):
-    """Six hours, of which 18 minutes lose 5% and 60 have no packets."""
+    """Seven hours, of which 18 minutes lose 5% and 120 have no packets."""
     def series(fate, values):
         return {"series": f'plantain_pair_packets_total{{to="b",fate="{fate}"}}', "values": values}
 
     (tmp_path / "case.yml").write_text(json.dumps({
         "rule_files": [str(repository / "packaging" / "alerts.yml")],
         "tests": [{"interval": "30s",
-                   "input_series": [series("delivered", "0+95x240 22800x119 22895+95x400"),
-                                    series("lost", "0x20 5+5x35 180x720"), series("unknown", "0+50x760")],
-                   "promql_expr_test": [{"expr": "round(pair:plantain:availability30d, 0.001)", "eval_time": "365m",
+                   "input_series": [series("delivered", "0+95x240 22800x119 22895+95x359 57000x140"),
+                                    series("lost", "0x20 5+5x35 180x800"), series("unknown", "0+50x860")],
+                   "promql_expr_test": [{"expr": "round(pair:plantain:availability30d, 0.001)", "eval_time": "425m",
                                          "exp_samples": [{"labels": '{to="b"}', "value": 0.94}]}]}]}))
     subprocess.run(["promtool", "test", "rules", tmp_path / "case.yml"], check=True)
