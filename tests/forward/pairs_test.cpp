@@ -146,6 +146,19 @@ TEST_F(Pairs, AFullLinkShowsAsLossAndDelayInItsClassAlone) {
   }
 }
 
+TEST_F(Pairs, PacketsThatAreAlikeAreTimedThroughLoss) {
+  narrow(2, 125'000);
+  pass(30s, 3);
+  const double delay = figures().delay.value_or(0);
+  EXPECT_GT(delay, 0.015);
+  are_alike = true;
+  pass(12s, 3);
+  for (int round = 0; round < 8; ++round) {
+    pass(4s, 3);
+    EXPECT_NEAR(figures().delay.value_or(0), delay, delay / 2);
+  }
+}
+
 TEST_F(Pairs, CutsAndLostNotesOnlyDelayTheCount) {
   is_note_lost = [this] { return random() % 3 == 0; };
   for (int step = 0; step < 60; ++step) {

@@ -7,6 +7,8 @@ namespace {
 
 // Two clocks part by no more than one in so many.
 constexpr Micros kDriftPart = 10'000;
+// Timed packets leave 250 ms apart.
+constexpr Duration kShortWay = 200ms;
 // The mean of fewer takes in those of the block before.
 constexpr int kEnoughDelays = 4;
 
@@ -39,21 +41,25 @@ void PairLedger::Class::add(PacketFates fates) {
   if (fates.delivered == 0) figures.delay.reset();
 }
 
-// Packets that are alike can be told apart only by their order, and so only if none was lost.
-void PairLedger::Class::match(std::vector<TimedPacket> arrived, Micros lead, Micros least_lead) {
+// Packets that are alike can be told apart by their order if none was lost, and else by their times if the
+// way is shorter than their spacing.
+void PairLedger::Class::match(std::vector<TimedPacket> arrived, const Timing& timing) {
   if (timed.empty()) return;
   const bool is_lossless = figures.latest.delivered == figures.latest.sent();
   Delays fresh;
-  for (const TimedPacket& left : timed) {
+  for (auto left = timed.begin(); left != timed.end(); ++left) {
+    const auto is_alike = [&](const TimedPacket& other) { return other.print == left->print; };
     std::erase_if(arrived, [&](const TimedPacket& other) {
-      return other.print == left.print && other.at - least_lead < left.at;
+      return is_alike(other) && other.at - timing.least_lead < left->at;
     });
-    const auto count_in = [&](const auto& all) {
-      return std::ranges::count(all, left.print, &TimedPacket::print);
-    };
-    const auto found = std::ranges::find(arrived, left.print, &TimedPacket::print);
-    if (found == arrived.end() || (!is_lossless && count_in(timed) + count_in(arrived) > 2)) continue;
-    fresh = {fresh.sum + std::max<Micros>(found->at - lead - left.at, 0), fresh.count + 1};
+    const auto found = std::ranges::find_if(arrived, is_alike);
+    if (found == arrived.end()) continue;
+    const bool is_unique =
+        std::ranges::count_if(timed, is_alike) + std::ranges::count_if(arrived, is_alike) == 2;
+    const Micros next_left = left + 1 != timed.end() ? left[1].at : timing.closed_at;
+    if (!is_lossless && !is_unique && !(timing.is_short && found->at - timing.least_lead < next_left))
+      continue;
+    fresh = {fresh.sum + std::max<Micros>(found->at - timing.lead - left->at, 0), fresh.count + 1};
     arrived.erase(found);
   }
   const Delays all =
@@ -164,6 +170,8 @@ void PairLedger::settle(const PairNote& answer, Micros came, Micros wall_lead) {
   count_pending(closed_at_);
   const Micros lead = clock_lead(answer, came, wall_lead);
   if (answer.answer.born != egress_born_) meet_new_life(answer, lead);
+  const Timing timing{lead, clock_.least - micros(behind(came)) / kDriftPart, closed_at_,
+                      answer.answer.heard - lead - answer.answer.asked < micros(kShortWay)};
   const std::size_t open = block_ & 1;
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     Class& each = classes_[index];
@@ -173,7 +181,7 @@ void PairLedger::settle(const PairNote& answer, Micros came, Micros wall_lead) {
     if (sent(index, open) == each.open_at_close)
       fates += each.colours[open].settle(each.open_at_close, counts.delivered[open]);
     each.add(fates);
-    each.match(counts.timed, lead, clock_.least - micros(behind(came)) / kDriftPart);
+    each.match(counts.timed, timing);
     peer_.orders[index] |= PairPeer::kTimeNext;
   }
   is_closed_ = false;

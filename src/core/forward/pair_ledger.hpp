@@ -66,6 +66,12 @@ class PairLedger {
     Micros sum = 0;
     int count = 0;
   };
+  struct Timing {
+    Micros lead = 0;  // Of the egress's clock.
+    Micros least_lead = 0;
+    Micros closed_at = 0;
+    bool is_short = false;  // The question's way.
+  };
   struct Class {
     std::array<Colour, 2> colours;
     std::uint64_t refused = 0;
@@ -76,7 +82,7 @@ class PairLedger {
     PairFigures figures;
 
     void add(PacketFates fates);
-    void match(std::vector<TimedPacket> arrived, Micros lead, Micros least_lead);
+    void match(std::vector<TimedPacket> arrived, const Timing& timing);
   };
   // The egress's clock is ahead of this router's by so much, as one exchange of notes shows.
   struct ClockBounds {
