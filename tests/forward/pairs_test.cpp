@@ -322,7 +322,7 @@ struct ManyPairs : testing::Test {
 
 TEST_F(ManyPairs, ThinTrafficDrawsFewNotesUntilAnOperatorAsks) {
   send_to_each(2);
-  EXPECT_LE(pass(60s), 60 * 4 + 2 * kEgresses / 1000);
+  EXPECT_LE(pass(60s), 60 * 2 + 2 * kEgresses / 1000);
   meter.catch_up(RouterId{kEgresses}, now);
   EXPECT_TRUE(meter.is_catching_up());
   meter.catch_up(std::nullopt, now);

@@ -16,7 +16,7 @@ constexpr unsigned kQuickQuestions = 4;  // Then one a round.
 constexpr std::size_t kMostQuestionsInATick = 512;
 // Notes to thousands of egresses would outweigh thin traffic. So a round closes so many blocks, and one more
 // for so many packets.
-constexpr double kFreeBlocks = 16;
+constexpr double kFreeBlocks = 8;
 constexpr double kPacketsForABlock = 1000;
 // A pair that has had each of its turns is not so far behind.
 constexpr Duration kMissedTurn = 7s;

@@ -28,7 +28,8 @@ class Receiver(Customer):
     def step(self):
         if select.select([self.socket], [], [], 0.05)[0]:
             packet = self.socket.recv(65535)
-            self.delays[packet[1] >> 2].append(1e3 * (time.monotonic() - struct.unpack_from("d", packet, 28)[0]))
+            sent, = struct.unpack_from("d", packet, 28)
+            self.delays[packet[1] >> 2].append(1e3 * (time.monotonic() - sent))
 
 
 class Sender(Background):
@@ -169,7 +170,7 @@ def test_an_egress_that_crashes_leaves_unknown_what_it_had_not_told(network):
         wait_for(lambda: row_of(a)["sent"] > before and row_of(a)["latest_loss_ratio"] == 0, "new counts", 60)
     row = await_all(a, sender)[0]
     assert row["lost"] is None
-    assert row["lost_at_least"] <= sender.sent[0] - len(receiver.delays[0]) <= row["lost_at_least"] + row["unknown"]
+    assert 0 <= sender.sent[0] - len(receiver.delays[0]) - row["lost_at_least"] <= row["unknown"]
 
 
 def test_an_ingress_that_restarts_counts_afresh(network):
@@ -212,6 +213,7 @@ def test_the_rules_give_a_months_availability(tmp_path, repository):
         "tests": [{"interval": "30s",
                    "input_series": [series("delivered", "0+95x240 22800x119 22895+95x359 57000x140"),
                                     series("lost", "0x20 5+5x35 180x800"), series("unknown", "0+50x860")],
-                   "promql_expr_test": [{"expr": "round(pair:plantain:availability30d, 0.001)", "eval_time": "425m",
+                   "promql_expr_test": [{"expr": "round(pair:plantain:availability30d, 0.001)",
+                                         "eval_time": "425m",
                                          "exp_samples": [{"labels": '{to="b"}', "value": 0.94}]}]}]}))
     subprocess.run(["promtool", "test", "rules", tmp_path / "case.yml"], check=True)
