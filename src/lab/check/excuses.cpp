@@ -48,6 +48,14 @@ bool was_overtaken_by_overload(const Timeline& timeline, const Loss& loss) {
          });
 }
 
+// While links only fail, or only return, a route that meets none of them at the start or the end never did.
+// So the hundreds of changes of a host's fault take two searches, and not two each.
+bool go_one_way(const Event& one, const Event& other) {
+  using enum EventKind;
+  constexpr std::array kOneWay{kCrash, kRestart, kPause, kResume, kPartition, kHeal};
+  return one.kind == other.kind && std::ranges::count(kOneWay, one.kind) > 0;
+}
+
 }  // namespace
 
 bool Excuses::cannot_be_judged(const Packet& packet, const QuietWindow& window) {
@@ -132,17 +140,30 @@ bool Excuses::covers(const Packet& packet, const Loss& loss, const QuietWindow& 
     return true;
   const Timeline& timeline = evidence_.timeline;
   const std::size_t end = timeline.epoch_at(loss.at + kClockDoubt);
-  for (std::size_t change = timeline.epoch_at(window.from); change < end; ++change) {
-    if (was_in_the_way(timeline.changes()[change], packet)) return true;
+  for (std::size_t first = timeline.epoch_at(window.from); first < end;) {
+    std::size_t next = first + 1;
+    while (next < end && go_one_way(timeline.changes()[first].event, timeline.changes()[next].event)) ++next;
+    if (were_in_the_way(std::span(timeline.changes()).subspan(first, next - first), packet)) return true;
+    first = next;
   }
   return false;
 }
 
-// The change touched the links that the packet took or was to take, or an old or new route onward from a
+// The changes touched the links that the packet took or was to take, or an old or new route onward from a
 // router that had it.
-bool Excuses::was_in_the_way(const Change& change, const Packet& packet) {
-  if (change.links.empty())
-    return change.event.kind == EventKind::kOverload || change.event.router == packet.plan.source;
+bool Excuses::were_in_the_way(std::span<const Change> changes, const Packet& packet) {
+  std::vector<bool> is_touched(evidence_.topology.links().size());
+  bool touch_links = false;
+  for (const Change& change : changes) {
+    if (change.links.empty() &&
+        (change.event.kind == EventKind::kOverload || change.event.router == packet.plan.source))
+      return true;
+    for (const LinkIndex link : change.links) touch_links = is_touched[link] = true;
+  }
+  if (!touch_links) return false;
+  const auto meets_them = [&](const LinkPath& path) {
+    return std::ranges::any_of(path, [&](LinkIndex link) { return is_touched[link]; });
+  };
   std::vector<RouterIndex> visited{packet.plan.source};
   LinkPath taken;
   for (const Hop& hop : packet.journey.hops) {
@@ -151,12 +172,12 @@ bool Excuses::was_in_the_way(const Change& change, const Packet& packet) {
   }
   for (const Hop& hop : packet.journey.withdrawn) taken.push_back(hop.link);
   const StampedPath stamped = stamped_path(evidence_.topology, packet);
-  if (!share_no_link(taken, change.links) || !share_no_link(stamped.links, change.links)) return true;
+  if (meets_them(taken) || meets_them(stamped.links)) return true;
 
-  for (const Duration time : {change.event.at - 1ns, change.event.at}) {
+  for (const Duration time : {changes.front().event.at - 1ns, changes.back().event.at}) {
     for (const RouterIndex from : visited) {
       const DefaultRoutes& routes = routes_from(from, time);
-      const auto crosses = [&](RouterIndex to) { return !share_no_link(routes.route_to(to), change.links); };
+      const auto crosses = [&](RouterIndex to) { return meets_them(routes.route_to(to)); };
       if (std::ranges::any_of(stamped.waypoints, crosses)) return true;
     }
   }

@@ -24,7 +24,7 @@ class Excuses {
   bool may_cross(const Packet& packet, LinkEnd end);
   bool was_lost_to_a_full_link(const Packet& packet, const Loss& loss) const;
   bool may_have_been_on_a_long_path(const Packet& packet, const QuietWindow& window);
-  bool was_in_the_way(const Change& change, const Packet& packet);
+  bool were_in_the_way(std::span<const Change> changes, const Packet& packet);
   const DefaultRoutes& routes_from(RouterIndex router, Duration time);
 
   const Evidence& evidence_;
