@@ -102,6 +102,7 @@ void serve(const DaemonProgram& program, const std::filesystem::path& config_fil
 
 int run(const DaemonProgram& program, int argc, char** argv) {
   limit_kept_memory();
+  reserve_descriptors();
   Signals signals;
   std::string config_file;
   std::string log_level = "info";
