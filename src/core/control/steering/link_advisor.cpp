@@ -5,6 +5,13 @@
 
 namespace plantain {
 
+// Every router pays for every report. Where they share hosts, that work makes more links lose, and report.
+Duration report_gap(std::size_t links_reported, std::size_t routers) {
+  constexpr std::size_t kFreeRouters = 500;
+  constexpr Duration kForEachLinkAndRouter = 10us;
+  return kForEachLinkAndRouter * links_reported * (std::max(routers, kFreeRouters) - kFreeRouters);
+}
+
 bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Graph& graph,
                           const PrefixTable& prefixes, Instant now) {
   const bool reads = now >= next_reading_;
@@ -47,7 +54,11 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
   }
   // Only the first few fit.
   std::ranges::stable_sort(report.links, {}, &Overrun::is_over);
-  return std::exchange(report_, report) != report;
+  if (report == report_ || now < reported_ + report_gap(board_.links().size(), graph.modes.size()))
+    return false;
+  report_ = std::move(report);
+  reported_ = now;
+  return true;
 }
 
 void LinkAdvisor::read(Port& port, const Adjacency& adjacency, Address link, bool is_lossy,

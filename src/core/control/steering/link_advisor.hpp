@@ -10,6 +10,9 @@
 
 namespace plantain {
 
+// The least time between one router's reports of loss, while so many links have one anywhere.
+Duration report_gap(std::size_t links_reported, std::size_t routers);
+
 class LinkAdvisor {
  public:
   // Call it at least every 100 ms. Returns whether the report has changed.
@@ -44,6 +47,7 @@ class LinkAdvisor {
   OwnerSets owner_sets_;
   absl::btree_map<PortNumber, Port> ports_;
   OverrunReport report_;
+  Instant reported_{};
   Instant next_reading_{};
   Instant next_review_ = kNever;
 };
