@@ -101,6 +101,30 @@ TEST_F(DowngradedRoute, MayFollowACostThatARouterRaisedByItself) {
   EXPECT_EQ(violations(), 0);
 }
 
+TEST_F(DowngradedRoute, MayGoRoundARouterThatDrainedItselfLately) {
+  advertise_links(*logs['d'], 'd', 500ms, "b1*");
+  advertise_links(*logs['d'], 'd', 1s);
+  EXPECT_EQ(violations(), 1);
+  advertise_links(*logs['c'], 'c', 5s, "b1*");
+  EXPECT_EQ(violations(), 0);
+}
+
+TEST_F(DowngradedRoute, MayGoRoundARouterThatAnsweredANeighborWhoseRecordsAreGone) {
+  clock_errors = {0s, 0s, 0s, 0s};
+  outside_events = {{.at = 7900ms, .kind = EventKind::kCrash, .router = 1}};
+  const auto violations_without_b = [&] {
+    plantain::Run run = record();
+    run.hosts.erase(run.hosts.begin() + 1);
+    return plantain::check(run)[Promise::kExactPath].violations;
+  };
+  advertise_links(*logs['d'], 'd', -9s);
+  advertise_links(*logs['d'], 'd', 1s);
+  EXPECT_EQ(violations_without_b(), 1);
+  advertise_links(*logs['d'], 'd', 6100ms);
+  EXPECT_EQ(violations(), 1);
+  EXPECT_EQ(violations_without_b(), 0);
+}
+
 TEST_F(DowngradedRoute, IsFreeAtARouterThatHasJustStartedAndWithFastReroute) {
   scenario.fast_reroute = true;
   EXPECT_EQ(violations(), 0);

@@ -77,6 +77,22 @@ TEST_F(Starved, PairsWithNoOtherWayAreCountedByThemselves) {
   EXPECT_EQ(report.packets.starved_ends_lost, 800);
 }
 
+TEST_F(Starved, FlowsMustSpreadOverOneUnlessItHasDrainedItself) {
+  script = [](const PacketPlan& plan, Duration) {
+    return plan.destination == 1 ? Script{.route = "ab"} : along("acd");
+  };
+  std::map<char, ControlWriter*> logs;
+  for (const char router : {'a', 'b', 'c', 'd'}) logs[router] = &start_router(router, -10s);
+  for (const char* end : {"ab", "ba", "ac", "ca", "bd", "db", "cd", "dc", "bc", "cb"})
+    logs[end[0]]->record(LinkChanged{.port = port(end[0], end[1]), .to = LinkStatus::kUp}, clock_at(-9s));
+  scenario.events = {{.at = 500ms, .kind = EventKind::kStarve, .routers = {1}, .stolen = 0.8}};
+  EXPECT_EQ(check()[Promise::kSpreading].violations, 1);
+  advertise_links(*logs['b'], 'b', 1s, "a1*");
+  EXPECT_EQ(check()[Promise::kSpreading].violations, 0);
+  scenario.events.clear();
+  EXPECT_EQ(check()[Promise::kSpreading].violations, 1);
+}
+
 TEST_F(Starved, ALabThatIsShortOfCpuInManyPlacesIsNotJudged) {
   lost_to_b = {1s, 3s};
   const Report report = check_with({1, 2}, {{1s, 5s}});

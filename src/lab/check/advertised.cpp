@@ -111,6 +111,24 @@ bool Advertised::may_have_been_up(LinkIndex link, Duration from, Duration to) co
   });
 }
 
+bool Advertised::was_drained(RouterIndex router, Duration from, Duration to) const {
+  return std::ranges::any_of(in_force(versions(router, 0), from, to, &Version::made), &Version::drained);
+}
+
+// Only the answer to such an accusation is left: a version that says nothing new.
+bool Advertised::may_have_been_avoided(RouterIndex router, Duration from, Duration to) const {
+  if (was_drained(router, from, to)) return true;
+  const auto is_answer = [&](const Version& before, const Version& next) {
+    const Duration made = std::clamp(next.made, Duration{}, evidence_.run.scenario.duration);
+    return next.links == before.links &&
+           std::ranges::any_of(evidence_.topology.links_of(router), [&](LinkIndex link) {
+             return !evidence_.observes(evidence_.topology.links()[link].other(router), made);
+           });
+  };
+  const auto until_answered = in_force(versions(router, 0), from, to + kRecoveryTime, &Version::made);
+  return std::ranges::adjacent_find(until_answered, is_answer) != until_answered.end();
+}
+
 bool Advertised::status_changed(LinkIndex link, Duration from, Duration to) const {
   return std::ranges::any_of(is_up_[link],
                              [&](const Statuses& end) { return in_force(end, from, to).size() > 1; });

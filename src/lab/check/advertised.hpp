@@ -46,6 +46,9 @@ class Advertised {
   // neither is lost (rule L16).
   bool was_up_throughout(LinkIndex link, Duration from, Duration to) const;
   bool may_have_been_up(LinkIndex link, Duration from, Duration to) const;
+  bool was_drained(RouterIndex router, Duration from, Duration to) const;
+  // It drained itself (rule L19), or may have been accused by a neighbour whose records are gone.
+  bool may_have_been_avoided(RouterIndex router, Duration from, Duration to) const;
   bool status_changed(LinkIndex link, Duration from, Duration to) const;
   // Without penalties.
   CostRange costs_of(LinkEnd end, Duration from, Duration to) const;

@@ -16,12 +16,16 @@ PossibleViews::Costs PossibleViews::costs_around(RouterIndex member, Duration fr
   const Duration since =
       from - kMemoryOfCosts - std::max(kRecoveryTime, 2 * evidence_.run.scenario.timers.settling());
   Costs costs{joined_throughout(member, since, to)};
+  std::vector<bool> is_avoided(costs.is_informed.size());
+  for (RouterIndex router = 0; router < is_avoided.size(); ++router)
+    is_avoided[router] = advertised_.may_have_been_avoided(router, since, to);
   costs.by_link.resize(evidence_.topology.links().size());
   for (LinkIndex link = 0; link < costs.by_link.size(); ++link) {
     const TopologyLink& ends = evidence_.topology.links()[link];
     const bool is_heard_of = costs.is_informed[ends.a] && costs.is_informed[ends.b];
     // A false alarm moves default routes as a failure does, and only the router that raised it knows of it.
-    const bool was_up = is_heard_of && advertised_.was_up_throughout(link, since, to);
+    const bool was_up = is_heard_of && !is_avoided[ends.a] && !is_avoided[ends.b] &&
+                        advertised_.was_up_throughout(link, since, to);
     for (const unsigned side : {0U, 1U}) {
       CostRange& range = costs.by_link[link][side];
       range = true_range({link, side}, is_heard_of ? since : Duration::min(), to);
@@ -50,8 +54,12 @@ std::vector<bool> PossibleViews::joined_throughout(RouterIndex member, Duration 
 }
 
 CostRange PossibleViews::true_range(LinkEnd end, Duration from, Duration to) const {
-  if (evidence_.timeline.may_have_changed(end.link, from, to)) return {0, kFar};
   CostRange range;
+  // An event of doubtful time may not have taken effect yet, so any earlier cost may still hold.
+  if (evidence_.timeline.may_have_changed(end.link, from, to)) {
+    from = Duration::min();
+    range.highest = kFar;
+  }
   for (const auto& [since, truth] : evidence_.timeline.link_during(end.link, from, to)) {
     const std::uint64_t cost = truth.cost[end.side];
     range.lowest = std::min(range.lowest, truth.drained[end.side] ? cost + kCostOfADrain : cost);

@@ -23,7 +23,13 @@ Snapshot as_advertised(const Timeline& timeline, const Advertised& advertised, c
                                                    std::min<std::uint64_t>(costs.*bound, kMaxLinkCost - 1));
     }
     if (!truth.impaired) continue;
-    truth.impaired = !advertised.was_up_throughout(link, from, to);
+    // Recovery may demand that flows leave a starved router (rule L19). No other has cause to drain itself.
+    const auto has_withdrawn = [&](RouterIndex router) {
+      return network.routers[router].starved && advertised.was_drained(router, from, to);
+    };
+    const TopologyLink& ends = network.topology.links()[link];
+    truth.impaired =
+        !advertised.was_up_throughout(link, from, to) || has_withdrawn(ends.a) || has_withdrawn(ends.b);
     truth.lossy =
         bound == &CostRange::highest ? truth.impaired : !advertised.may_have_been_up(link, from, to);
   }
