@@ -6,6 +6,7 @@
 #include "core/balance/load_reporter.hpp"
 #include "core/control/prefixes/prefix_keeper.hpp"
 #include "core/control/prefixes/start_watch.hpp"
+#include "core/control/self_drain.hpp"
 #include "core/control/steering/bundle_keeper.hpp"
 #include "core/control/steering/link_advisor.hpp"
 #include "core/control/steering/own_paths.hpp"
@@ -97,6 +98,19 @@ struct ControlPlane::Parts {
     link_state.report_load(std::move(content));
   }
 
+  void review_self_drain(Instant now) {
+    const auto is_prompt = [](const auto& port) { return port.second->is_neighbor_prompt(); };
+    const bool is_throttled = shell.is_throttled();
+    const bool was_on = self_drain.is_on();
+    self_drain.note(
+        {is_throttled, shell.workers_lateness(),
+         is_throttled && !link_state.is_stub() && std::ranges::any_of(link_state.ports(), is_prompt)},
+        now);
+    if (self_drain.is_on() == was_on) return;
+    link_state.drain_self(!was_on);
+    shell.note_self_drain(!was_on);
+  }
+
   bool has_moves_to_report() const { return own_paths && own_paths->move_notice() != reported_moves; }
 
   void read(AdvertKey key, Instant now) {
@@ -183,6 +197,7 @@ struct ControlPlane::Parts {
   PrefixKeeper prefixes;
   LimitKeeper limits{link_state.settings().id};
   StartWatch start;
+  SelfDrain self_drain;
   std::shared_ptr<const ForwardingTable> table;
   Instant started;
   LoadReporter load;
@@ -255,6 +270,7 @@ void ControlPlane::advance(Instant now) {
   parts.link_state.hesitate(parts.builder.alarms().hesitation(installed_graph().modes.size(), now));
   parts.link_state.allow_accusations((parts.views.latest()->features & kHeedsAccusations) != 0);
   parts.price_links(now);
+  parts.review_self_drain(now);
   const LinkState::News news = parts.link_state.advance(now);
   parts.shell.flush_sends();
 

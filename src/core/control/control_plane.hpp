@@ -28,6 +28,9 @@ class ControlShell : public LinkStateShell {
   virtual void publish(std::shared_ptr<const ForwardingTable> table) = 0;
   // Run it in the background, then hand it to ControlPlane::finish_job().
   virtual void start_job(std::unique_ptr<PlanJob> job) = 0;
+  // A worker stands still for most of the time that it has work (rule L19).
+  virtual bool is_throttled() const { return false; }
+  virtual void note_self_drain(bool /*is_on*/) {}
 };
 
 class ControlPlane {

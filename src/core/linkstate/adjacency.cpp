@@ -159,6 +159,7 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   context_.ports_changed |=
       status() == LinkStatus::kLossy && message->status.drained != session.neighbor.drained;
   context_.ports_changed |= message->status.lateness != session.neighbor.lateness;
+  if (status() >= LinkStatus::kUp) is_neighbor_prompt_ = message->status.lateness == 0;
   if (message->status.acknowledged != session.neighbor.acknowledged) session.awaited_since = now;
   session.neighbor = message->status;
   if (const Duration left = 1ms * session.neighbor.stops_within_ms; left > 0ms)

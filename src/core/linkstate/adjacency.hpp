@@ -66,6 +66,8 @@ class Adjacency {
   const LinkFindings* findings() const {
     return status() == LinkStatus::kSuspect ? &session_->findings : nullptr;
   }
+  // It stated no lateness when the link was last up.
+  bool is_neighbor_prompt() const { return is_neighbor_prompt_; }
   unsigned loss_grade() const { return standing_.loss_grade(); }
   void advise(LinkAdvice advice) { context_.ports_changed |= standing_.advise(advice); }
   bool is_held_down(Instant now) const { return standing_.is_held_down(now); }
@@ -216,6 +218,7 @@ class Adjacency {
   bool may_lead_elsewhere_ = false;  // The far end has been edited since the last session.
   bool was_drained_ = false;
   bool neighbor_had_drained_ = false;
+  bool is_neighbor_prompt_ = false;
   Instant next_offer_{};
   Sightings sightings_;
   // Not advertised before these (rule S5).

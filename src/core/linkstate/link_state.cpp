@@ -340,6 +340,7 @@ void LinkState::announce_stop(Duration longest_wait) {
 
 void LinkState::leave(Instant now) {
   context_.settings.drained = false;  // Then the next life's first advertisement is no news either.
+  originator_.set_self_drained(false);
   originator_.describe_groups(
       {.withholding = group_states().withholding, .withdrawn = group_states().withdrawn});
   originator_.describe_links(settings(), {});

@@ -51,6 +51,11 @@ class LinkState {
   void hesitate(Duration wait) { context_.hesitation = wait; }
   // Only while every router heeds them (rule L16).
   void allow_accusations(bool allowed) { may_accuse_ = allowed; }
+  // Others then see it as drained, whatever its settings say (rule L19).
+  void drain_self(bool is_on) {
+    originator_.set_self_drained(is_on);
+    context_.ports_changed = true;
+  }
   // While delays are measured, no link rests.
   void measure_delays(bool measures) { context_.measures_delays = measures; }
   // Hurries the advertisement of a link that has come back, if no other reaches that neighbour (rule R6).

@@ -115,7 +115,7 @@ void Originator::describe_links(const RouterSettings& settings, std::span<const 
     AdvertContent content;
     if (part == 0)
       content = {.mode = settings.mode,
-                 .drained = settings.drained,
+                 .drained = settings.drained || is_self_drained_,
                  .name = settings.name,
                  .is_returning = is_returning_};
     std::copy_if(links.begin(), links.end(), std::back_inserter(content.links),

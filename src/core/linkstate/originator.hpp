@@ -28,6 +28,7 @@ class Originator {
                       std::span<const AdvertLink> restarting = {}, std::span<const DownLink> down = {});
   // For the next description of the links.
   void set_returning(bool is_returning) { is_returning_ = is_returning; }
+  void set_self_drained(bool is_on) { is_self_drained_ = is_on; }
   void set_accusations(std::vector<Accusation> accusations);
   void describe_labels(std::span<const PortSettings> ports);
   // Replaces the notes of one type: items for which the links' parts have no room. Each must fit a part.
@@ -89,6 +90,7 @@ class Originator {
   absl::btree_set<IpFamily> open_;
   absl::btree_set<IpFamily> closing_;
   bool is_returning_ = false;
+  bool is_self_drained_ = false;
   std::vector<Accusation> accusations_;
   bool urgent_ = false;
   bool hurried_ = false;

@@ -212,6 +212,11 @@ void Router::watch_workers() {
   workers_lateness_ = std::max(late - SilenceLimits{}.suspect, Duration{});
 }
 
+void Router::note_self_drain(bool is_on) {
+  if (is_on) return spdlog::warn("this router gets too little CPU, so it keeps transit traffic away");
+  spdlog::info("this router has CPU again, and takes transit traffic back");
+}
+
 // Nobody waits for a stub's news, so on a shared host it lets other routers' workers go first. Its share of a
 // core stays the same, and unlike a nice value a slice can be taken back without privileges.
 void Router::choose_slice() {

@@ -85,6 +85,8 @@ class Router final : private ControlShell {
   Duration time_of_day(Instant at) const override;
   bool has_room_for_prefixes(std::size_t bytes) override;
   Duration workers_lateness() const override { return workers_lateness_; }
+  bool is_throttled() const override { return data_.is_throttled(); }
+  void note_self_drain(bool is_on) override;
 
   void take_turn(const std::function<void()>& on_hangup);
   void watch_workers();

@@ -73,6 +73,10 @@ Duration DataPlane::overdue(Instant now) const {
   return worst;
 }
 
+bool DataPlane::is_throttled() const {
+  return std::ranges::any_of(parts_->threads, &WorkerThread::is_throttled);
+}
+
 DataPlaneCounters DataPlane::counters() const {
   DataPlaneCounters total;
   for (WorkerThread& thread : parts_->threads) thread.worker().add_counters_to(total);

@@ -60,6 +60,8 @@ class DataPlane {
   // Each is the worst worker's; see WorkerLateness. A rise in the first makes verdict_descriptor() readable.
   Duration recent_lateness() const;
   Duration overdue(Instant now) const;
+  // Any worker is; see ThrottleWatch.
+  bool is_throttled() const;
 
   DataPlaneCounters counters() const;
   LinkFigures link_figures(PortNumber port) const;

@@ -75,6 +75,7 @@ class Scheduler {
   bool is_ready(Input input) const { return ready_[raw(input)]; }
   const InputQueue& queue(Input input) const { return queues_[raw(input)]; }
   Instant all_read_until() const;
+  Instant oldest_of_round() const { return round_.oldest; }
   std::size_t bytes_of_round() const { return round_.bytes; }
   // The round found much waiting, or had no time for it.
   bool has_backlog() const;

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "common/base/thread_priority.hpp"
+#include "runtime/worker/throttle_watch.hpp"
 
 namespace plantain {
 
@@ -31,13 +32,23 @@ void WorkerThread::run() {
   LinuxHost host(routers_nice);
   Scheduler scheduler({settings_.batching, settings_.workers, worker_.full_round(), std::random_device{}()},
                       host, Instant::clock::now());
+  ThrottleWatch throttle;
+  Duration pause{};
   for (Instant wake = kNever; !stopping_;) {
     wait_for_work(wake, scheduler);
     const Instant next_look = worker_.finish_reading(scheduler, read_round(scheduler));
     const Instant now = Instant::clock::now();
-    const Scheduler::Plan plan = scheduler.end_round(now, worker_.totals());
+    Scheduler::Plan plan = scheduler.end_round(now, worker_.totals());
+    const Instant due = std::min(wake, scheduler.oldest_of_round());
+    throttle.note({due, std::exchange(pause, plan.pause), now},
+                  [&] { return host.cpu_used() + host.queueing().waited; });
+    is_throttled_.store(throttle.is_throttled(), std::memory_order_relaxed);
     const Instant next_send = worker_.end_round(scheduler, plan, now);
-    wake = plan.goes_on ? now : std::min(next_look, next_send);
+    wake = plan.goes_on ? now : std::max(std::min(next_look, next_send), now);
+    if (throttle.is_throttled()) {
+      plan.late = std::max(plan.late, now - due);
+      wake = std::min(wake, now + ThrottleWatch::kTick);
+    }
     // Only a missed round shows that the device's packets are old, or tells other workers that this one's
     // are.
     if (settings_.tun || settings_.workers > 1) wake = std::min(wake, now + kReviewInterval);

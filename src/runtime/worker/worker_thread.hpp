@@ -17,6 +17,7 @@ class WorkerThread {
 
   Worker& worker() { return worker_; }
   const WorkerLateness& lateness() const { return lateness_; }
+  bool is_throttled() const { return is_throttled_.load(std::memory_order_relaxed); }
 
  private:
   void run();
@@ -29,6 +30,7 @@ class WorkerThread {
   WorkerMail& mail_;
   Worker worker_;
   WorkerLateness lateness_;
+  std::atomic<bool> is_throttled_ = false;
   std::atomic<bool> stopping_ = false;
   std::thread thread_;
 };

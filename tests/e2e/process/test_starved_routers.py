@@ -1,6 +1,7 @@
 """One router gets a few percent of a core, among others that have all they need (rule L9)."""
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -24,6 +25,7 @@ while time.monotonic() < end:
         flow.sendto(bytes(64 * 20), (sys.argv[1], 9))
     time.sleep(0.002)
 """
+DRAINS_ITSELF = "keeps transit traffic away"
 TAKE = """
 import socket, sys
 server = socket.create_server(("", 9000))
@@ -98,7 +100,22 @@ def test_traffic_leaves_a_starved_router_for_a_way_with_room(network, mode):
 
     with Starvation(b.router):
         flood(a, z)
-        a.router.wait_for_log("(shrunk)")
+        wait_for(lambda: "(shrunk)" in a.router.log() or DRAINS_ITSELF in b.router.log(), "a verdict")
         wait_for(sheds_nothing_for_three_seconds, "the loss to end")
     assert d.port(z)["counters"]["packets_out"] > 0
     wait_for(lambda: a.router.route_to(z.router) == ["a", "b"], "the link to return")
+
+
+def test_a_router_that_mostly_stands_still_drains_itself_until_that_ends(network):
+    a, b, _, _, z = build(network, "ab bz ac cd dz")
+    with Starvation(b.router):
+        flood(a, b)
+        b.router.wait_for_log(DRAINS_ITSELF)
+        wait_for(lambda: z.router.route_to(a.router) == ["z", "d", "c"], "an idle link to be left too")
+    b.router.wait_for_log("takes transit traffic back")
+
+
+def test_no_worker_has_to_enlarge_the_table_of_descriptors(network):
+    a, _ = build(network, "ab")
+    status = Path(f"/proc/{a.router.process.pid}/status").read_text()
+    assert int(status.partition("FDSize:")[2].split()[0]) >= 1024
