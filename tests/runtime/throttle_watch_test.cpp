@@ -57,6 +57,14 @@ TEST_F(Throttling, IsNotAWaitBehindOtherThreads) {
   EXPECT_FALSE(was_throttled);
 }
 
+TEST_F(Throttling, IsFoundByAWorkerThatAlsoMissesMostOfItsTurns) {
+  for (int turn = 0; turn < 4; ++turn) {
+    cpu += 130ms;  // Behind other threads.
+    round(650ms, 650ms);
+  }
+  EXPECT_TRUE(watch.is_throttled());
+}
+
 TEST_F(Throttling, IsNotTwoStallsHoweverLong) {
   for (int stall = 0; stall < 2; ++stall) round(5s, 5s);
   live(1s, 50ms, 50ms, 500ms);

@@ -28,14 +28,16 @@ class ThrottleWatch {
     const Instant before = std::min(std::exchange(last_ended_, round.ended), round.ended);
     const Duration busy = std::max(round.ended - std::max(round.due, before + round.pause), 0ns);
     Duration withheld{};
+    Duration rest = round.ended - before;
     if (round.ended - round.due < round.pause + kLongWait) {
       accounted_ += busy;  // Asking takes system calls.
     } else {
       const Duration total = accounted();
       withheld = busy - std::clamp(total - std::exchange(accounted_, total), 0ns, busy);
+      // It may have stood still through its pause too.
+      rest = std::max(rest - withheld - round.pause, 0ns);
     }
-    const Duration rest = round.ended - before - withheld;
-    debt_ = std::clamp(debt_ + std::min(withheld, kLongestCounted) - rest, 0ns, 2 * kDebtToBegin);
+    debt_ = std::clamp(debt_ + std::min(withheld - rest, kLongestCounted), 0ns, 2 * kDebtToBegin);
     is_throttled_ = debt_ >= (is_throttled_ ? 1ns : kDebtToBegin);
   }
 
