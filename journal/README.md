@@ -398,6 +398,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [A link that drops segmented sends without a word](bug-silent-offloads.md)
 - [TCP starved beside a UDP flood](bug-tcp-starves-beside-a-flood.md)
 - [Traffic stays on a starved router](bug-traffic-stays-on-a-starved-router.md)
+- [A router that stands still drains itself](self-drain.md)
 
 ## Scale and past runs
 
@@ -410,6 +411,9 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [Past runs](past-runs.md)
 - [Being fair to FRR and BIRD](peers.md)
 - [Runs of 0.9.0 on many machines](runs-at-scale.md)
+- [Runs of 0.11.0 at 4,200 routers](runs-at-4200.md)
+- [A worker waited for the table of descriptors](bug-worker-waits-for-the-descriptor-table.md)
+- [Reports of loss fed themselves](bug-loss-reports-feed-themselves.md)
 - [Judging a run in which hosts starve](starved-hosts.md)
 - [What a change costs among 10,000 routers](ten-thousand-routers.md)
 - [Where the time goes](where-the-time-goes.md)

@@ -40,3 +40,13 @@ A router that drains itself without being starved excuses nothing.
 
 ## Results
 
+Packets lost between routers that were not starved, and the time until 99.9% were delivered. The earlier figures for `starved.toml` are those of [starved-hosts.md](starved-hosts.md), and were not repeated.
+
+| | Before | After, three runs on 32 cores |
+| --- | --- | --- |
+| `starved-small.toml` | 4,090 in 5.2 s, on a busy host: **broken** | 3,950 in 1.7 s; 0; 79 in 0.2 s |
+| `starved.toml` | 393,000 to 509,000, to the end: **broken** three times | 95,207 in 3.0 s: **broken**; 22,655 in 1.9 s; 25,698 in 1.8 s |
+| `peak-50.toml` on only 14 of those cores | | No router drained itself, and all held. |
+
+Five of the six starved core routers drained within 1.4 s of the first. In every run the sixth, among 16 routers on one core, took over 3 s. Its worker probably missed most of its turns, and a long gap then counted against it, since only the time withheld was capped.
+That is mended, but `starved.toml` was not run again.
