@@ -200,20 +200,20 @@ TEST(Cadence, BeginsOnlyOnABusyHostThatSwitchesOftenAndHasThreadsQueueing) {
   for (const Conditions& host :
        {Conditions{200us, 0.51, 20'000, 3}, {200us, 0.3, 1000, 3}, {50us, 0.3, 20'000, 1}})
     EXPECT_EQ(pause_under(host), 0ns);
-  EXPECT_GT(ModelWorker().settle({200us, 0.3, 20'000, 1}), 4ms);
+  EXPECT_GT(ModelWorker().settle({200us, 0.3, 20'000, 1}), 6ms);
 }
 
 TEST(Cadence, IsJoinedByAWorkerThatNeverQueuesItselfUnlessItHasACoreOfItsOwn) {
   const Conditions host{20us, 0.3, 15'000, 3};
-  EXPECT_GT(ModelWorker().settle(host), 4ms);
+  EXPECT_GT(ModelWorker().settle(host), 6ms);
   EXPECT_EQ(ModelWorker({.is_pinned = true}).settle(host), 200us);
 }
 
 TEST(Cadence, OutlastsTheQueueThatItCuresButNotTheCrowd) {
   for (const Conditions& host : {Conditions{200us, 0.75, 20'000}, {200us, 0.3, 1000}}) {
     ModelWorker worker;
-    EXPECT_GT(worker.settle(kBusy), 4ms);
-    EXPECT_GT(worker.settle({20us, 0.55, 3000}), 4ms);
+    EXPECT_GT(worker.settle(kBusy), 6ms);
+    EXPECT_GT(worker.settle({20us, 0.55, 3000}), 6ms);
     EXPECT_LT(worker.settle(host), 220us);
   }
 }
@@ -225,25 +225,34 @@ TEST(Cadence, ComesToRestAtAnyLoad) {
     std::set<std::int64_t> periods;
     Duration period{};
     for (int step = 0; step < 100; ++step) {
-      const double rounds = 3.0ms / (3ms + period);
+      const double rounds = 3.0ms / (3ms + period * 2 / 3);
       const double busy = percent / 100.0 * (0.3 + 0.7 * rounds);
       worker.host = {20us, std::max(1 - busy, 0.0), 150 * percent * rounds, 3};
-      period = (worker.run_for(100ms) + 500us) / 1100us * 1100us;
+      period = (worker.run_for(100ms) + 1500us) / 3300us * 3300us;
       if (step >= 25) periods.insert(period / 1us);
     }
     EXPECT_EQ(periods.size(), 1) << percent;
   }
 }
 
+TEST(Cadence, GivesAHubTwiceTheTurnsAndTheControlThreadsPriorityForAsLongAsItLasts) {
+  ModelWorker hub;
+  hub.is_transit = true;
+  EXPECT_NEAR(hub.settle(kBusy) / 1us, 3300, 20);
+  EXPECT_EQ(hub.nice, 0);
+  EXPECT_EQ(hub.settle({}), 200us);
+  EXPECT_EQ(hub.nice, kWorkerNice);
+}
+
 TEST(Cadence, KeepsItsPlaceHoweverLateARoundBegan) {
   ModelWorker worker;
   worker.settle(kBusy);
-  for (const Duration late : {0us, 700us, 3999us}) {
+  for (const Duration late : {0us, 700us, 5999us}) {
     const Instant turn = worker.now;
     worker.pass(late);
     worker.make_round(1000);
     worker.pass(worker.plan.pause);
-    EXPECT_EQ(worker.now, turn + 4400us);
+    EXPECT_EQ(worker.now, turn + 6600us);
   }
 }
 
@@ -353,7 +362,7 @@ TEST(Priority, OnlyOnASwampedHostDoesTransitGoAheadBeforeItIsBehind) {
   worker.is_transit = true;
   worker.settle(kSwamped);
   EXPECT_EQ(worker.nice, -3);
-  worker.settle(kBusy);
+  worker.settle({});
   EXPECT_EQ(worker.nice, 5);
 }
 

@@ -39,7 +39,9 @@ constexpr unsigned kReviewsToBeStarved = 3;  // Fewer could be a mishap.
 constexpr double kCrowd = 2;
 constexpr double kSwamp = 10;
 
-constexpr Duration kLongestPeriod = 4400us;
+// Those of an edge. A path has two edges and many hubs, and each missed turn costs a packet a whole period,
+// so a worker that mostly passes packets on makes two rounds in each.
+constexpr Duration kLongestPeriod = 6600us;
 // A shorter one saves few rounds.
 constexpr Duration kShortestPeriod = kLongestPeriod / 2;
 // Workers that share one are woken by the same interrupt, and find the caches warm. But they run in no
@@ -191,12 +193,12 @@ void Scheduler::note_overflow() {
 
 Scheduler::Plan Scheduler::end_round(Instant now, const Totals& totals) {
   const std::uint64_t packets = totals.packets - totals_.packets;
-  review_priority(now, 2 * (totals.passed_on - totals_.passed_on) > packets);
+  review_priority(now);
   // A paced link cannot make up for a long pause.
   may_be_late_ = now > totals.last_paced + kMemory;
   span_.bytes += round_.has_data ? round_.bytes : 0;
   ++span_.rounds;
-  if (now >= span_.began + kBetweenReviews) review(now);
+  if (now >= span_.began + kBetweenReviews) review(now, totals);
 
   Plan plan;
   const bool is_awake = may_stay_awake(now);
@@ -225,10 +227,11 @@ bool Scheduler::has_backlog() const { return round_.bytes >= kBacklog || round_.
 
 bool Scheduler::is_starved() const { return pause_ > kLongestPause; }
 
-void Scheduler::review(Instant now) {
+void Scheduler::review(Instant now, const Totals& totals) {
   const bool is_adaptive = settings_.batching == Batching::kAdaptive;
-  const Span span = std::exchange(span_, {now, is_adaptive ? host_.queueing() : CoreQueueing{}});
+  const Span span = std::exchange(span_, {now, is_adaptive ? host_.queueing() : CoreQueueing{}, totals});
   bytes_per_second_ = static_cast<double>(span.bytes) / ((now - span.began) / 1.0s);
+  is_transit_ = 2 * (totals.passed_on - span.totals.passed_on) > totals.packets - span.totals.packets;
   if (!is_adaptive) return;
   // A worker that stays awake has few turns, and most of its rounds did not wait at all.
   const Duration wait =
@@ -285,15 +288,16 @@ void Scheduler::review_cadence(double idle_share, double switch_rate, Instant no
 
 // A crowded host gives each worker an equal share of a core, and a hub needs more. On a swamped one, a worker
 // that mostly passes packets on goes ahead of those that admit more, which would only wait for it.
-void Scheduler::review_priority(Instant now, bool is_transit) {
-  if (foreseen_lateness_ > 0ns && is_transit) raised_until_ = goes_ahead_until_ = now + kMemory;
+void Scheduler::review_priority(Instant now) {
+  if (foreseen_lateness_ > 0ns && is_transit_) raised_until_ = goes_ahead_until_ = now + kMemory;
   if (has_backlog() && settings_.batching == Batching::kAdaptive) {
     const CoreQueueing total = host_.queueing();
     if (total.waited - span_.queueing.waited > total.ran - span_.queueing.ran) raised_until_ = now + kMemory;
   }
+  // A hub that waits for other routers' control threads seems to be silent, and more is flooded.
+  const int usual = is_transit_ && period_ > 0ns ? 0 : kWorkerNice;
   const int least_steps = now < goes_ahead_until_ ? kStepsForTransit : 0;
-  const int nice =
-      now < raised_until_ ? -std::max(nice_steps_for(bytes_per_second_), least_steps) : kWorkerNice;
+  const int nice = now < raised_until_ ? -std::max(nice_steps_for(bytes_per_second_), least_steps) : usual;
   if (std::exchange(nice_, nice) != nice) host_.set_nice(nice);
 }
 
@@ -326,7 +330,7 @@ Duration Scheduler::pause_after_round(Instant now) const {
   if (round_.has_data && round_.bytes >= settings_.full_round) return {};
   const Duration asked = may_be_late_ ? pause_ : std::min(pause_, kLongestPause);
   const auto pause = std::chrono::duration_cast<Duration>(asked / (1 + full_rounds_in(asked)));
-  Duration period = period_;
+  Duration period = is_transit_ ? period_ / 2 : period_;
   while (full_rounds_in(period) > 1) period /= 2;
   if (period <= pause) return pause;
   const Duration phase = period * place_ / kPlaces;

@@ -85,10 +85,10 @@ class Scheduler {
   bool is_starved() const;
 
  private:
-  void review(Instant now);
+  void review(Instant now, const Totals& totals);
   std::optional<double> look_at_host(Instant now);
   void review_cadence(double idle_share, double switch_rate, Instant now);
-  void review_priority(Instant now, bool is_transit);
+  void review_priority(Instant now);
   bool may_stay_awake(Instant now);
   Duration pause_after_round(Instant now) const;
   void charge_input(Instant now);
@@ -120,11 +120,13 @@ class Scheduler {
 
   struct Span {
     Instant began{};
-    CoreQueueing queueing;  // The totals then.
+    CoreQueueing queueing;  // Both are as they were then.
+    Totals totals;
     std::size_t bytes = 0;
     std::uint64_t rounds = 0;
   } span_;  // Since the last review.
   double bytes_per_second_ = 0;
+  bool is_transit_ = false;       // It mostly passes packets on.
   unsigned starved_reviews_ = 0;  // In a row.
   unsigned crowded_reviews_ = 0;
   Instant saw_crowd_ = Instant::min();
