@@ -209,6 +209,17 @@ TEST(Cadence, IsJoinedByAWorkerThatNeverQueuesItselfUnlessItHasACoreOfItsOwn) {
   EXPECT_EQ(ModelWorker({.is_pinned = true}).settle(host), 200us);
 }
 
+TEST(Cadence, BeginsAtOnceInAThrongAndEndsAtOnceIfThatWasWrong) {
+  for (const double switch_rate : {15'000, 500}) {
+    ModelWorker worker;
+    worker.host = {20us, 0, switch_rate, 6};
+    worker.run_for(60ms);
+    EXPECT_GT(worker.run_for(60ms), 5ms);
+    worker.run_for(150ms);
+    EXPECT_EQ(worker.run_for(2s) > 1ms, switch_rate > 1000);
+  }
+}
+
 TEST(Cadence, OutlastsTheQueueThatItCuresButNotTheCrowd) {
   for (const Conditions& host : {Conditions{200us, 0.75, 20'000}, {200us, 0.3, 1000}}) {
     ModelWorker worker;

@@ -37,6 +37,7 @@ constexpr Duration kStarvedWait = 2ms;
 constexpr unsigned kReviewsToBeStarved = 3;  // Fewer could be a mishap.
 // Threads that want each core.
 constexpr double kCrowd = 2;
+constexpr double kThrong = 4;
 constexpr double kSwamp = 10;
 
 // Those of an edge. A path has two edges and many hubs, and each missed turn costs a packet a whole period,
@@ -250,7 +251,8 @@ void Scheduler::review(Instant now, const Totals& totals) {
   // The host is not even looked at unless a pause is in question.
   const bool is_in_question = has_queued || period_ > 0ns || now < saw_crowd_ + kMemory;
   const std::optional<double> idle = is_in_question ? look_at_host(now) : std::nullopt;
-  if (!idle) period_ = {};
+  // Until the host has been measured, a throng must do as the sign. Traffic that sets in makes one at once.
+  if (!idle) period_ = period_ > 0ns || (is_restless && threads > kThrong) ? kLongestPeriod : 0ns;
   const bool is_swamped = wait > kStarvedWait && threads > kSwamp;
   foreseen_lateness_ = is_swamped ? std::min(kTurnsOfAHub * (wait - kStarvedWait), kLongestForeseen) : 0ns;
   const Duration longest = longest_pause(is_swamped ? 0 : idle.value_or(1));
@@ -266,7 +268,10 @@ std::optional<double> Scheduler::look_at_host(Instant now) {
   if (*has_quota_) return 0;
   if (now < last_look_ + (idle_share_ ? kBetweenMeasures : kToFirstMeasure)) return idle_share_;
   const CoreTicks before = std::exchange(ticks_, host_.ticks());
-  if (now > std::exchange(last_look_, now) + kOutOfDate) return idle_share_ = std::nullopt;
+  if (now > std::exchange(last_look_, now) + kOutOfDate) {
+    period_ = {};
+    return idle_share_ = std::nullopt;
+  }
   const auto passed = static_cast<double>(std::max<std::int64_t>(ticks_.all - before.all, 1));
   const double idle = std::clamp(static_cast<double>(ticks_.idle - before.idle) / passed, 0.0, 1.0);
   review_cadence(idle, static_cast<double>(ticks_.switches - before.switches) / passed * kTicksPerSecond,
@@ -280,7 +285,7 @@ void Scheduler::review_cadence(double idle_share, double switch_rate, Instant no
     return idle_share < limit.idle_share && switch_rate > limit.switch_rate;
   };
   if (!exceeds(kToKeep)) {
-    period_ = period_ > kShortestPeriod ? period_ / 2 : 0ns;
+    period_ = idle_share_ && period_ > kShortestPeriod ? period_ / 2 : 0ns;
   } else if (exceeds(kToLengthen) && (period_ > 0ns || now < saw_crowd_ + kMemory)) {
     period_ = std::clamp(2 * period_, kShortestPeriod, kLongestPeriod);
   }
