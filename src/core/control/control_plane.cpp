@@ -265,6 +265,7 @@ void ControlPlane::advance(Instant now) {
     for (const PortNumber port : ports_at_risk(*graph, settings().id, repriced)) parts.shell.check_link(port);
     if (!repriced.empty()) parts.advisor.note_new_costs(*graph, repriced, now);
     parts.failures.follow(*graph, repriced);
+    parts.doubts.note_lost(parts.link_state.database().lost(), now);
     parts.doubts.learn(graph, repriced, now);
     parts.routes.learn(graph, repriced, parts.builder.take_missed_alarms(), now);
   }

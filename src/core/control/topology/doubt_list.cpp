@@ -11,6 +11,8 @@ namespace {
 // Spreading is owed 5 s after a change. A false alarm and the return of its paths take 0.7 s, and the
 // change's news may have been as late again.
 constexpr Duration kNothingOwed = 3500ms;
+// After a failure, whatever excuses its silence (rule L3).
+constexpr Duration kLatestAlarm = 1600ms;
 
 // A link went or came, or an operator changed its cost, and just now. What routers make of loss and load is
 // no such change. A link that was costed out may have failed seconds ago, and one that comes as drained may
@@ -45,6 +47,15 @@ void DoubtList::learn(GraphPtr latest, std::span<const EdgeIndex> repriced, Inst
     }
   }
   if (changed) publish(now);
+}
+
+// No stall lasts until its links are withdrawn, so a router that stays lost for so long has failed.
+void DoubtList::note_lost(const absl::btree_set<RouterId>& routers, Instant now) {
+  absl::erase_if(lost_since_, [&](const auto& entry) { return !routers.contains(entry.first); });
+  for (const RouterId router : routers) {
+    const Instant since = lost_since_.try_emplace(router, now).first->second;
+    if (now >= since + Timers{}.dead) last_change_ = std::max(last_change_, since - kLatestAlarm);
+  }
 }
 
 void DoubtList::advance(Instant now) {

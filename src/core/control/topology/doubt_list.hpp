@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <memory>
 
@@ -16,6 +17,8 @@ class DoubtList {
  public:
   // `repriced` are the edges whose cost has changed since the last call.
   void learn(GraphPtr latest, std::span<const EdgeIndex> repriced, Instant now);
+  // Before learn(): those whose accusation stands (rule L16).
+  void note_lost(const absl::btree_set<RouterId>& routers, Instant now);
   void advance(Instant now);
   Instant next_wake() const { return next_end_; }
   // Null if there are none. The same pointer until the list changes.
@@ -28,6 +31,7 @@ class DoubtList {
 
   GraphPtr latest_;
   absl::btree_map<EdgeIndex, Instant> ends_;
+  absl::btree_map<RouterId, Instant> lost_since_;
   Instant last_change_ = Instant::min();
   bool binds_pairs_ = true;
   Instant next_end_ = kNever;
