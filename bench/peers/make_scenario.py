@@ -13,6 +13,7 @@ PAIRS, PROBE_PPS = 100, 500
 SINGLE_PAIRS, SINGLE_PROBE_PPS = 50, 1000
 # IS-IS takes up to 2 s to bring a link back, and then wants a second before its next advertisement.
 SINGLE_HOLD_S, SINGLE_PERIOD_S = 1.0, 4.0
+SILENT_HOLD_S, SILENT_PERIOD_S = 2.2, 5.0
 FIRST_EVENT_S, ISOLATED_GAP_S, CHANGES_PER_SECOND = 1.0, 2.0, 5
 REPAIRS = {"link_down": "link_up", "link_cut": "link_up", "cost": "cost", "crash": "restart",
            "pause": "resume"}
@@ -59,6 +60,16 @@ class Author:
             events += self.fault(kind, at, at + SINGLE_HOLD_S, links[number % len(links)])
         return events
 
+    def silent(self, seconds: float) -> list[Event]:
+        """Cuts and crashes by turns. Each lasts, so that no repair delivers what waits on a failed link."""
+        links = self.random.sample(self.links, len(self.links))
+        events: list[Event] = []
+        for number in range(int(seconds / SILENT_PERIOD_S)):
+            at = FIRST_EVENT_S + number * SILENT_PERIOD_S + self.random.uniform(0, 0.1)
+            kind = ("link_cut", "crash")[number % 2]
+            events += self.fault(kind, at, at + SILENT_HOLD_S, links[number % len(links)])
+        return events
+
     def churn(self, seconds: float) -> list[Event]:
         """Poisson faults, each held for 0.5 to 3 s; a fault and its repair are two changes."""
         events: list[Event] = []
@@ -82,15 +93,16 @@ class Author:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("topology", type=Path)
-    parser.add_argument("style", choices=("single", "isolated", "churn"))
+    parser.add_argument("style", choices=("single", "silent", "isolated", "churn"))
     parser.add_argument("seconds", type=float)
     parser.add_argument("seed", type=int)
     parser.add_argument("output", type=Path)
     options = parser.parse_args()
-    pair_count, pps = (SINGLE_PAIRS, SINGLE_PROBE_PPS) if options.style == "single" else (PAIRS, PROBE_PPS)
+    is_single = options.style in ("single", "silent")
+    pair_count, pps = (SINGLE_PAIRS, SINGLE_PROBE_PPS) if is_single else (PAIRS, PROBE_PPS)
     author = Author(Topology(options.topology), options.seed, pair_count)
-    draw, quiet_tail = {"single": (author.single, 4), "isolated": (author.isolated, 4),
-                        "churn": (author.churn, 8)}[options.style]
+    draw, quiet_tail = {"single": (author.single, 4), "silent": (author.silent, 4),
+                        "isolated": (author.isolated, 4), "churn": (author.churn, 8)}[options.style]
     events = sorted(draw(options.seconds), key=lambda event: event.at)
     pairs = [json.dumps([author.topology.names[end] for end in pair]) for pair in author.pairs]
     rows = "".join(f"  {', '.join(pairs[first:first + 5])},\n" for first in range(0, len(pairs), 5))
