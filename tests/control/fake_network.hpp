@@ -45,6 +45,7 @@ class FakeNetwork {
     bool carries_pulses() const override { return network.carries_pulses; }
     Duration time_of_day(Instant at) const override { return at.time_since_epoch() + clock_lead; }
     Duration workers_lateness() const override { return lateness; }
+    bool is_worker_overdue() const override { return has_overdue_worker; }
     bool has_room_for_prefixes(std::size_t /*bytes*/) override { return has_room; }
 
     void run_links();
@@ -80,6 +81,7 @@ class FakeNetwork {
     bool hears_verdicts =
         true;  // If not, its links stay unproven, as when one of its workers gets no answer.
     Duration lateness{};
+    bool has_overdue_worker = false;
     bool has_room = true;
   };
 

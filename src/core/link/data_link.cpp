@@ -372,7 +372,6 @@ void DataLink::judge() {
   const bool has_news = health_.weigh(monitor_.evidence(context_.now));
   LinkVerdict verdict = health_.verdict();
   verdict.finding = witness_.finding(context_.now);
-  verdict.is_turned_back = witness_.is_turned_back();
   if (std::exchange(finding_, verdict.finding) != verdict.finding || has_news) context_.shell.judge(verdict);
 }
 

@@ -16,8 +16,6 @@ class LinkFindings {
   void hear(const LinkVerdict& verdict, Instant now) {
     findings_.resize(verdict.workers);
     findings_.at(verdict.worker) = verdict.finding;
-    if (verdict.is_turned_back || verdict.liveness == Liveness::kAlive)
-      is_turned_back_ = verdict.is_turned_back;
     strongest_ = std::ranges::max(findings_);
     found_ = strongest_ == Finding::kNone ? kNever : std::min(found_, now);
   }
@@ -31,19 +29,21 @@ class LinkFindings {
 
   bool is_cut() const { return strongest_ == Finding::kCut; }
   // However soon that was, unlike the proof.
-  bool was_turned_back() const { return is_turned_back_ || strongest_ == Finding::kLostByOthers; }
+  bool was_turned_back() const {
+    return strongest_ == Finding::kTurnedBack || strongest_ == Finding::kLostByOthers;
+  }
 
-  FailureProof proof(Liveness liveness) const {
+  FailureProof proof(Liveness liveness, bool misses_echo) const {
     if (strongest_ == Finding::kCut) return FailureProof::kCut;
-    // A host is often late to all its neighbours at once, so the first to speak waits for its own timer.
-    const bool is_first = strongest_ == Finding::kLostByOthers && liveness >= Liveness::kSilent;
+    // Workers are often late to all neighbours at once, so the first to speak waits for an echo or its timer.
+    const bool is_first = misses_echo ? was_turned_back()
+                                      : strongest_ == Finding::kLostByOthers && liveness >= Liveness::kSilent;
     return is_first || found_ < accused_ + kReviewInterval ? FailureProof::kRouterLost : FailureProof::kNone;
   }
 
  private:
   std::vector<Finding> findings_;  // By worker.
   Finding strongest_{};
-  bool is_turned_back_ = false;
   Instant found_ = kNever;
   Instant accused_ = Instant::min();
   Instant far_alarm_until_{};

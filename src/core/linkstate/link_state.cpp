@@ -270,7 +270,8 @@ void LinkState::review_accusations(Instant now) {
     originator_.challenge({settings().id, 0}, database().find({settings().id, 0})->version().sequence);
   bool has_changed = accuser_.drop_answered(now);
   for (const auto& [number, port] : ports_) {
-    const LinkFindings* findings = may_accuse_ ? port->findings() : nullptr;
+    const LinkFindings* findings =
+        context_.heeds_accusations && !port->echoes(now) ? port->findings() : nullptr;
     if (findings == nullptr || findings->is_cut() || context_.neighborhood.link_count(port->neighbor()) <= 2)
       continue;
     if (const std::optional<AdvertLink> link = port->advertised())

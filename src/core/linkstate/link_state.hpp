@@ -50,7 +50,7 @@ class LinkState {
   // False alarms are common, so a silence must last this much longer before it is flooded.
   void hesitate(Duration wait) { context_.hesitation = wait; }
   // Only while every router heeds them (rule L16).
-  void allow_accusations(bool allowed) { may_accuse_ = allowed; }
+  void allow_accusations(bool allowed) { context_.heeds_accusations = allowed; }
   // While delays are measured, no link rests.
   void measure_delays(bool measures) { context_.measures_delays = measures; }
   // Hurries the advertisement of a link that has come back, if no other reaches that neighbour (rule R6).
@@ -121,7 +121,6 @@ class LinkState {
   PortContext context_;
   Originator originator_;
   Accuser accuser_{context_.settings.id, context_.database};
-  bool may_accuse_ = false;
   Tombstones tombstones_{context_.database};
   Ports ports_;
   absl::btree_set<PortNumber> in_service_;  // Advertised, or restarting since they were.

@@ -10,6 +10,7 @@
 
 #include "core/control/control_plane.hpp"
 #include "core/control/stop_watch.hpp"
+#include "core/link/base/link_constants.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/host/customer_side.hpp"
 #include "daemon/host/succession.hpp"
@@ -85,6 +86,7 @@ class Router final : private ControlShell {
   Duration time_of_day(Instant at) const override;
   bool has_room_for_prefixes(std::size_t bytes) override;
   Duration workers_lateness() const override { return workers_lateness_; }
+  bool is_worker_overdue() const override { return data_.overdue(now_, kAcknowledgementDelay) > 0ns; }
 
   void take_turn(const std::function<void()>& on_hangup);
   void watch_workers();

@@ -67,9 +67,9 @@ Duration DataPlane::recent_lateness() const {
   return worst;
 }
 
-Duration DataPlane::overdue(Instant now) const {
+Duration DataPlane::overdue(Instant now, Duration least) const {
   Duration worst{};
-  for (WorkerThread& thread : parts_->threads) worst = std::max(worst, thread.lateness().overdue(now));
+  for (WorkerThread& thread : parts_->threads) worst = std::max(worst, thread.lateness().overdue(now, least));
   return worst;
 }
 

@@ -12,6 +12,7 @@
 #include "runtime/base/io_counters.hpp"
 #include "runtime/base/settings.hpp"
 #include "runtime/udp/underlay.hpp"
+#include "runtime/worker/worker_lateness.hpp"
 
 namespace plantain {
 
@@ -59,7 +60,7 @@ class DataPlane {
 
   // Each is the worst worker's; see WorkerLateness. A rise in the first makes verdict_descriptor() readable.
   Duration recent_lateness() const;
-  Duration overdue(Instant now) const;
+  Duration overdue(Instant now, Duration least = kUsualOverrun) const;
 
   DataPlaneCounters counters() const;
   LinkFigures link_figures(PortNumber port) const;

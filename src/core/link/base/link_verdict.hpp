@@ -52,7 +52,8 @@ constexpr Liveness liveness_of(Health health) {
 enum class Finding : std::uint8_t {
   kNone,
   kUnanswered,    // It was told to check the link.
-  kLostByOthers,  // Another router's link to the neighbour is quiet too.
+  kTurnedBack,    // Another router's link to the neighbour is quiet too,
+  kLostByOthers,  // and for longer than the neighbour is ever late.
   kCut,           // The neighbour is heard by a way round, and only so.
 };
 
@@ -69,9 +70,8 @@ struct LinkVerdict {
   Health health = Health::kUnproven;
   HealthReason reason = HealthReason::kNone;
   Finding finding = Finding::kNone;
-  bool was_cut = false;         // Its last silence lost what was sent, as no stall does.
-  bool is_withdrawn = false;    // It is silent for too long to be even a last resort.
-  bool is_turned_back = false;  // Another router's link to the neighbour is quiet too, if only briefly.
+  bool was_cut = false;       // Its last silence lost what was sent, as no stall does.
+  bool is_withdrawn = false;  // It is silent for too long to be even a last resort.
 
   bool operator==(const LinkVerdict&) const = default;
 };

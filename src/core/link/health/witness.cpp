@@ -136,7 +136,8 @@ void Witness::note_turned_back(std::uint64_t stamp) {
 Finding Witness::finding(Instant now) const {
   if (!case_) return Finding::kNone;
   if (now >= case_->proved) return Finding::kCut;
-  return case_->is_turned_back && now >= case_->beyond_lateness ? Finding::kLostByOthers : case_->so_far;
+  if (!case_->is_turned_back) return case_->so_far;
+  return now >= case_->beyond_lateness ? Finding::kLostByOthers : Finding::kTurnedBack;
 }
 
 Instant Witness::next_change(Instant quiet_at, Instant now) const {

@@ -45,7 +45,6 @@ class Witness {
   // Another of the neighbour's neighbours could not pass that inquiry on.
   void note_turned_back(std::uint64_t stamp);
 
-  bool is_turned_back() const { return case_ && case_->is_turned_back; }
   Finding finding(Instant now) const;
   // When to ask either again.
   Instant next_change(Instant quiet_at, Instant now) const;

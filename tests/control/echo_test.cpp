@@ -1,0 +1,99 @@
+// Rule L17. The network carries no detours, so the test itself turns an inquiry back.
+#include <gtest/gtest.h>
+
+#include "control/fake_network.hpp"
+#include "core/linkstate/database.hpp"
+
+namespace plantain {
+namespace {
+
+// Router 0 asks, on its first port. Router 1 is the hub of the others.
+struct Echoes : testing::Test {
+  Echoes() {
+    net.start_all();
+    net[0].events.clear();
+    for (const std::size_t spoke : {0, 2, 3}) net[spoke].hears_verdicts = false;
+  }
+
+  void find(Finding finding, Liveness liveness = Liveness::kAlive) {
+    const std::uint64_t epoch = net[0].plane->table()->ports->at(1).session->epoch;
+    net[0].plane->hear_verdict(
+        {.port = PortNumber{1}, .epoch = epoch, .liveness = liveness, .finding = finding}, net.now());
+  }
+  // As a worker does whose neighbour has stopped answering.
+  void lose_the_hub() {
+    find(Finding::kTurnedBack);
+    net.run(12ms);
+    find(Finding::kLostByOthers, Liveness::kSilent);
+  }
+  Duration until_suspect() {
+    return net.run_until([&] { return net[0].status(1) == LinkStatus::kSuspect; }, 500ms);
+  }
+  bool is_hub_accused() { return net[0].plane->database().is_accused(RouterId{2}); }
+
+  FakeNetwork net{4, {{0, 1}, {2, 1}, {3, 1}, {0, 2}, {2, 3}}};
+};
+
+TEST_F(Echoes, ARouterThatGivesNoneIsLostBeforeItsLinksAreSilent) {
+  net[1].paused = true;
+  find(Finding::kTurnedBack);
+  EXPECT_LE(until_suspect(), 8ms);
+  net.run(200ms);
+  EXPECT_EQ(net[0].seen<LinkChanged>().size(), 1);
+  EXPECT_TRUE(is_hub_accused());
+}
+
+TEST_F(Echoes, ALateWorkerCostsNoLinkOut) {
+  net[1].has_overdue_worker = true;
+  lose_the_hub();
+  net.run(200ms);
+  find(Finding::kNone);
+  net.run(200ms);
+  EXPECT_TRUE(net[0].seen<LinkChanged>().empty());
+}
+
+TEST_F(Echoes, AWorkerIsExcusedNoLongerThanAFalseAlarmLasts) {
+  net[1].has_overdue_worker = true;
+  lose_the_hub();
+  EXPECT_EQ(until_suspect(), kLongestFalseAlarm);
+}
+
+TEST_F(Echoes, AnExcuseEndsSoonAfterItsRouterDoes) {
+  net[1].has_overdue_worker = true;
+  lose_the_hub();
+  net.run(50ms);
+  net[1].paused = true;
+  EXPECT_LE(until_suspect(), 32ms);
+}
+
+TEST_F(Echoes, ARouterWhoseWorkersAreOnTimeLosesOnlyItsSilentLinks) {
+  lose_the_hub();
+  EXPECT_LE(until_suspect(), 1ms);
+  net.run(10ms);
+  EXPECT_FALSE(is_hub_accused());
+}
+
+TEST_F(Echoes, OneThatCameLateLeavesTheNextSilenceToTheTimers) {
+  net[1].paused = true;
+  find(Finding::kTurnedBack);
+  net.run(2ms);
+  find(Finding::kNone);
+  net.run(10ms);
+  net[1].paused = false;
+  net.run(1s);
+  net[1].paused = true;
+  lose_the_hub();
+  EXPECT_EQ(net[0].status(1), LinkStatus::kUp);
+  EXPECT_LE(until_suspect(), 1ms);
+}
+
+TEST_F(Echoes, NoneIsMissedSoonerThanTheOperatorAllows) {
+  net[0].settings.timers.suspect = 200ms;
+  net.apply_settings(0);
+  net[1].paused = true;
+  find(Finding::kTurnedBack);
+  EXPECT_EQ(until_suspect(), 500ms);
+}
+
+}  // namespace
+}  // namespace plantain
