@@ -87,6 +87,31 @@ TEST_F(Echoes, OneThatCameLateLeavesTheNextSilenceToTheTimers) {
   EXPECT_LE(until_suspect(), 1ms);
 }
 
+TEST_F(Echoes, ARouterThatHasStalledIsNotAccusedAgain) {
+  net.run(2s);
+  for (const bool is_first : {true, false}) {
+    net[1].paused = true;
+    lose_the_hub();
+    net.run(50ms);
+    EXPECT_EQ(net[0].status(1), LinkStatus::kSuspect);
+    EXPECT_EQ(is_hub_accused(), is_first);
+    net[1].paused = false;
+    find(Finding::kNone);
+    net.run(20s);
+  }
+}
+
+TEST_F(Echoes, AStallAmidTheColdStartCostsNoTrust) {
+  for (int stall = 0; stall < 2; ++stall) {
+    net[1].paused = true;
+    find(Finding::kTurnedBack);
+    EXPECT_LE(until_suspect(), 8ms);
+    net[1].paused = false;
+    find(Finding::kNone);
+    net.run(20s);
+  }
+}
+
 TEST_F(Echoes, NoneIsMissedSoonerThanTheOperatorAllows) {
   net[0].settings.timers.suspect = 200ms;
   net.apply_settings(0);

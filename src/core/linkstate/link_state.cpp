@@ -276,8 +276,12 @@ void LinkState::review_accusations(Instant now) {
         context_.heeds_accusations && !port->echoes(now) ? port->findings() : nullptr;
     if (findings == nullptr || findings->is_cut() || context_.neighborhood.link_count(port->neighbor()) <= 2)
       continue;
+    // Where routers stall, a hasty word would cost out links that a short stall spares.
+    if (context_.trust.has_stalled({port->neighbor()}, now)) continue;
+    const bool is_proved =
+        findings->was_turned_back() && context_.trust.believes_any(FailureProof::kRouterLost, now);
     if (const std::optional<AdvertLink> link = port->advertised())
-      has_changed |= accuser_.accuse(*link, findings->was_turned_back());
+      has_changed |= accuser_.accuse(*link, is_proved);
   }
   if (!has_changed) return;
   originator_.set_accusations(accuser_.accusations());

@@ -56,9 +56,13 @@ void ProofTrust::refute(const Alarm& alarm, Instant now) {
 bool ProofTrust::has_seen_stalls(Instant now) const { return now < last_stall_ + kOwnDoubt; }
 
 bool ProofTrust::believes(RouterId self, const AdvertLink& link, Instant now) const {
-  if (link.proof == FailureProof::kNone || now < records_[raw(link.proof)].doubted_until) return false;
-  const auto last = refuted_.find(accused_by(self, link));
-  return last == refuted_.end() || now >= last->second + kOwnDoubt;
+  return link.proof != FailureProof::kNone && believes_any(link.proof, now) &&
+         !has_stalled(accused_by(self, link), now);
+}
+
+bool ProofTrust::has_stalled(Address accused, Instant now) const {
+  const auto last = refuted_.find(accused);
+  return last != refuted_.end() && now < last->second + kOwnDoubt;
 }
 
 }  // namespace plantain

@@ -19,6 +19,11 @@ class ProofTrust {
   // `link` is as `self` would advertise it, with its proof.
   bool believes(RouterId self, const AdvertLink& link, Instant now) const;
   bool has_seen_stalls(Instant now) const;
+  bool believes_any(FailureProof proof, Instant now) const {
+    return now >= records_[raw(proof)].doubted_until;
+  }
+  // That link, or with no port that router, has lately refuted a proof.
+  bool has_stalled(Address accused, Instant now) const;
 
  private:
   struct Alarm {
