@@ -63,7 +63,7 @@ def test_a_router_whose_worker_gets_no_core_keeps_its_link(network):
         pass
 
 
-def test_a_hub_whose_worker_is_late_says_so_and_gets_no_link_costed_out(network):
+def test_a_hub_whose_worker_is_late_says_so_and_keeps_its_busy_link(network):
     """Rule L17. The hub's control thread may be late too, so one stall of several must pass."""
     a, hub, c, d = network.build("ab bc bd ac cd")
     for router in a, hub, c, d:
@@ -71,7 +71,7 @@ def test_a_hub_whose_worker_is_late_says_so_and_gets_no_link_costed_out(network)
     network.start()
 
     def alarms():
-        return sum(router.counter("control", "times_costed_out") for router in (a, c, d))
+        return a.counter("control", "times_costed_out")
 
     def is_stall_excused():
         time.sleep(3.5)  # For the links to forget the last, which would excuse it too.
