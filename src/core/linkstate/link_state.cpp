@@ -20,6 +20,8 @@ constexpr std::uint64_t kLeapOfRestart = 1U << 19U;
 constexpr Duration kRestartMemory = 3s;
 // It may start again at once (rule R15). Others wait as long again.
 constexpr Duration kWordForAStoppedNeighbor = 500ms;
+// Routers that start together make each other late, which says nothing of their hosts (rule L13).
+constexpr Duration kColdStart = 2s;
 // A link that has carried no data so far may begin to.
 constexpr Duration kWaitForLateData = 500ms;
 
@@ -270,11 +272,16 @@ void LinkState::review_accusations(Instant now) {
     originator_.challenge({settings().id, 0}, database().find({settings().id, 0})->version().sequence);
   bool has_changed = accuser_.drop_answered(now);
   for (const auto& [number, port] : ports_) {
-    const LinkFindings* findings = may_accuse_ ? port->findings() : nullptr;
+    const LinkFindings* findings =
+        context_.heeds_accusations && !port->echoes(now) ? port->findings() : nullptr;
     if (findings == nullptr || findings->is_cut() || context_.neighborhood.link_count(port->neighbor()) <= 2)
       continue;
+    // Where routers stall, a hasty word would cost out links that a short stall spares.
+    if (context_.trust.has_stalled({port->neighbor()}, now)) continue;
+    const bool is_proved =
+        findings->was_turned_back() && context_.trust.believes_any(FailureProof::kRouterLost, now);
     if (const std::optional<AdvertLink> link = port->advertised())
-      has_changed |= accuser_.accuse(*link, findings->was_turned_back());
+      has_changed |= accuser_.accuse(*link, is_proved);
   }
   if (!has_changed) return;
   originator_.set_accusations(accuser_.accusations());
@@ -284,7 +291,8 @@ void LinkState::review_accusations(Instant now) {
 // Rules L12 and L13.
 void LinkState::read_proofs(const Advert& part, Instant now) {
   if (!part.key().holds_links()) return;
-  context_.trust.read(part, settings().timers.suspect + context_.hesitation, now);
+  if (now >= started_ + kColdStart)
+    context_.trust.read(part, settings().timers.suspect + context_.hesitation, now);
   for (const AdvertLink link : part.links()) {
     if (link.proof != FailureProof::kRouterLost || part.key().origin == settings().id) continue;
     for (const auto& [number, port] : ports_) {
