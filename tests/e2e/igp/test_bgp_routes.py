@@ -129,8 +129,9 @@ def test_bgps_routes_by_a_box_spread_and_fall_back_on_the_igp_unchanged(protocol
 
         network.plantainds[SECOND].terminate()
         network.plantainds[SECOND].wait()
-        run(network, SECOND, f"ip address del {stock.MARKERS[SECOND + 1]}/32 dev lo")
-        wait_for(lambda: not run(network, FIRST, f"ip route show {stock.MARKERS[SECOND + 1]}"), "the marker to go")
+        marker = stock.MARKERS[SECOND + 1]
+        run(network, SECOND, f"ip address del {marker}/32 dev lo")
+        wait_for(lambda: not run(network, FIRST, f"ip route show {marker}"), "the marker to go")
         wait_for(lambda: delivers(network), "the IGP to carry it to a box that has been taken out")
 
         run(network, SECOND, f"ip address del {stock.loopback(SECOND)}/32 dev lo")

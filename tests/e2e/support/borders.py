@@ -148,7 +148,8 @@ class Borders:
     def installed(self, name):
         """The metric of each route by the device that the router keeps, but for stand-ins."""
         return sorted((route["dst"], route["metric"]) for route in self.routes(name)
-                      if route.get("protocol") == "112" and "gateway" in route and route["metric"] != STAND_IN)
+                      if route.get("protocol") == "112" and "gateway" in route
+                      and route["metric"] != STAND_IN)
 
     def watch_routes(self, name):
         """Returns a function that gives the changes to the main table since its last call. It leaves out
