@@ -10,10 +10,13 @@ constexpr std::ptrdiff_t kLossiestListed = 32;
 
 }  // namespace
 
-nlohmann::json pairs_view(const std::vector<PairFigures>& figures, std::optional<RouterId> egress,
-                          const Directory& directory) {
+nlohmann::json pairs_view(const std::vector<PairFigures>& figures, std::uint64_t unread,
+                          std::optional<RouterId> egress, const Directory& directory) {
   using nlohmann::json;
   const std::map<RouterId, std::string> names = directory.unique_names();
+  // What was never read may have been for any pair.
+  PacketFates all{.unknown = unread};
+  for (const PairFigures& row : figures) all.delivered += row.total.sent();
   json pairs = json::array();
   for (PairFigures row : figures) {
     if (!names.contains(row.to) || egress.value_or(row.to) != row.to) continue;
@@ -24,15 +27,16 @@ nlohmann::json pairs_view(const std::vector<PairFigures>& figures, std::optional
     }
     if (row.total.sent() == 0) continue;
     const double ratio = static_cast<double>(row.latest.lost) / static_cast<double>(row.latest.sent());
-    pairs.push_back({{"to", names.at(row.to)},
-                     {"id", raw(row.to)},
-                     {"class", kTrafficClassWords.at(raw(row.traffic_class))},
-                     {"sent", row.total.sent()},
-                     {"lost", row.total.is_loss_known() ? json(row.total.lost) : json()},
-                     {"lost_at_least", row.total.lost},
-                     {"unknown", row.total.unknown},
-                     {"latest_loss_ratio", row.latest.is_loss_known() ? json(ratio) : json()},
-                     {"delay_ms", row.delay && !is_overdue ? json(row.delay.value_or(0) * 1e3) : json()}});
+    pairs.push_back(
+        {{"to", names.at(row.to)},
+         {"id", raw(row.to)},
+         {"class", kTrafficClassWords.at(raw(row.traffic_class))},
+         {"sent", row.total.sent()},
+         {"lost", row.total.is_loss_known() && all.is_loss_known() ? json(row.total.lost) : json()},
+         {"lost_at_least", row.total.lost},
+         {"unknown", row.total.unknown},
+         {"latest_loss_ratio", row.latest.is_loss_known() ? json(ratio) : json()},
+         {"delay_ms", row.delay && !is_overdue ? json(row.delay.value_or(0) * 1e3) : json()}});
   }
   return pairs;
 }

@@ -11,8 +11,8 @@ namespace plantain {
 inline constexpr std::array<std::string_view, kTrafficClasses> kTrafficClassWords{"default", "expedited",
                                                                                   "assured", "lower_effort"};
 
-nlohmann::json pairs_view(const std::vector<PairFigures>& figures, std::optional<RouterId> egress,
-                          const Directory& directory);
+nlohmann::json pairs_view(const std::vector<PairFigures>& figures, std::uint64_t unread,
+                          std::optional<RouterId> egress, const Directory& directory);
 
 // A bounded choice, by counts that only grow, so that the same pairs tend to stay in it.
 struct ListedPairs {

@@ -193,9 +193,10 @@ json Requests::pairs(const json& request) {
     if (must_catch_up) meter.catch_up(egress, Instant::clock::now());
     return std::pair(meter.figures(Instant::clock::now()), meter.is_catching_up());
   });
+  const std::uint64_t unread = health().data.unread;
   return {{"from", views.directory().unique_names().at(views.self())},
-          {"pairs", pairs_view(figures, egress, views.directory())},
-          {"unread", health().data.io(IoEvent::kAccessOverflow)},
+          {"pairs", pairs_view(figures, unread, egress, views.directory())},
+          {"unread", unread},
           {"is_catching_up", is_catching_up}};
 }
 

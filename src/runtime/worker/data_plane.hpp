@@ -19,6 +19,7 @@ struct DataPlaneCounters {
   ForwardCounters forwarding;
   IoCounters io;
   std::map<PortNumber, LinkFigures> links;
+  std::uint64_t unread = 0;  // Of `io`, what customers sent that was dropped before the forwarder saw it.
 };
 
 // What one worker is connected to. It begins as the real underlay and nothing else.

@@ -33,7 +33,7 @@ Worker::Worker(const DataPlaneSettings& settings, unsigned index, const RewireWo
                WorkerMail& mail)
     : settings_(settings),
       wiring_(wire(index, rewire)),
-      access_(settings, index, counters_),
+      access_(settings, index, access_counters_),
       forwarder_({.links = {.worker = index, .workers = settings.workers, .strands = strand_use(settings)},
                   .observer = wiring_.observer.get(),
                   .legacy_routing = wiring_.legacy_routing,
@@ -61,7 +61,10 @@ void Worker::add_counters_to(DataPlaneCounters& total) const {
       forwarder_.add_link_figures_to(total.links[PortNumber(port)], PortNumber(port));
   }
   total.io[IoEvent::kSocketOverflow].add(wiring_.underlay->drops());
-  total.io[IoEvent::kAccessOverflow].add(access_.drops());
+  const std::uint64_t overflows = access_.drops();
+  total.io.add(access_counters_);
+  total.io[IoEvent::kAccessOverflow].add(overflows);
+  total.unread += overflows + access_counters_(IoEvent::kStale);
 }
 
 int Worker::descriptor(Input input) const {

@@ -79,6 +79,7 @@ class Worker final : ForwarderShell {
 
   const DataPlaneSettings& settings_;
   IoCounters counters_;
+  IoCounters access_counters_;
   WorkerWiring wiring_;
   Access access_;
   Forwarder forwarder_;

@@ -203,6 +203,27 @@ def test_an_egress_that_stands_still_is_said_to_be_unknown_until_it_answers(netw
     assert_exact(a, sender, receiver)
 
 
+def test_what_a_stalled_ingress_never_read_makes_the_loss_unknown(network):
+    a, b = network.build("ab")
+    network.start()
+    receiver = Receiver(b)
+    with contextlib.closing(Sender(Customer(a), receiver.address)) as sender:
+        sender.let_pass(300)
+        a.pause()
+        sender.let_pass(2000)
+        a.process.send_signal(signal.SIGCONT)
+        sender.let_pass(300)
+
+    def settled():
+        answer = a.ask("pairs")
+        counted = sum(row["sent"] for row in answer["pairs"]) + answer["unread"]
+        return counted == sum(sender.sent.values()) - a.counter("drops", "foreign_source") and answer
+
+    answer = wait_for(settled, "every packet to be counted")
+    assert answer["unread"] > 100 and [row["lost"] for row in answer["pairs"]] == [None, None]
+    assert f"in no pair: {answer['unread']}" in a.run("show", "pairs").stdout
+
+
 def test_the_rules_give_a_months_availability(tmp_path, repository):
     """Seven hours, of which 18 minutes lose 5% and 120 have no packets."""
     def series(fate, values):
