@@ -136,7 +136,7 @@ TEST_F(Pairs, ClocksThatDisagreeAndPacketsThatAreAlikeGiveTheSameDelay) {
 
 TEST_F(Pairs, AFullLinkShowsAsLossAndDelayInItsClassAlone) {
   for (const int full : {1, 2}) {
-    narrow(full, 250'000 / full);
+    narrow(full, 250'000.0 / full);
     for (int i = 0; i < 150; ++i) offer(kVoice), pass(100ms, 4);
     EXPECT_GT(figures().latest.lost, figures().latest.sent() / 4);
     EXPECT_GT(figures().delay.value_or(0), figures(TrafficClass::kExpedited).delay.value_or(1) + 0.005);
