@@ -300,7 +300,14 @@ struct LongWayBack : WayBack {
   // The same, but where each link takes so long to cross.
   std::size_t copies_over(Duration one_way) {
     const auto run_for = [&](Duration time) {
-      for (Duration spent{}; spent < time; spent += one_way) network.cross_in(one_way);
+      RecentDeliveries& deliveries = network.routers[3].edge->deliveries();
+      for (Duration spent{}; spent < time; spent += one_way) {
+        network.flush();
+        // The egress would take one long step of the clock for a stall, and forget less.
+        for (Duration step = RecentDeliveries::kTick; step < one_way; step += RecentDeliveries::kTick)
+          deliveries.age(deliveries.due_to_age());
+        network.cross_in(one_way);
+      }
     };
     for (std::size_t size = 101; size < 160; ++size) {  // The links measure themselves.
       network.inject(1, packet_between("10.1.0.1", "10.3.0.1", size));
