@@ -4,6 +4,7 @@
 local plantain = Proto("plantain", "Plantain multipath routing")
 
 local VERSION, HEADER_SIZE, TAG_SIZE, RECORD_HEADER_SIZE = 2, 16, 16, 14
+local SEPARATOR_SIZE = 24
 local HELLO, CONTROL, BEAT, PULSE, REPORT, DATA, LANES = 1, 2, 3, 4, 32, 64, 16
 local ACKNOWLEDGEMENT = 1
 local ADVERT, SUMMARY, RUN, PIECE, LINK_SUMMARY, LINK_PARTS = 1, 2, 3, 4, 5, 3
@@ -21,15 +22,16 @@ local link_statuses = { [0] = "down", "syncing", "up", "lossy", "suspect" }
 local report_items = { "Acknowledgement", "Poll", "Poll answer", "Limits", "Duplicates", "Overloaded",
                        "More gaps", "Dropped here", "Grant", [16] = "Inquiry", [17] = "Testimony" }
 local stages = { "offer", "answer", "confirm" }
-local STOPPING = 6
+local STOPPING, ECHO = 6, 9
 local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary", [RUN] = "Run",
   [PIECE] = "Piece of an advertisement", [LINK_SUMMARY] = "Summary of links",
   [STOPPING] = "The sender is stopping", [7] = "The receiver had drained its port",
+  [8] = "Echo request", [ECHO] = "Echo",
   [128 + SUMMARY] = "Veiled summary", [128 + LINK_SUMMARY] = "Veiled summary of links" }
 local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect", [193] = "suspect, cut",
                      [194] = "suspect, neighbour lost" }
 for degree = 0, 7 do conditions[128 + degree] = "lossy, degree " .. degree end
-local record_kinds = { [IP_PACKET] = "IP packet", "Probe", "Probe answer", "Report" }
+local record_kinds = { [IP_PACKET] = "IP packet", "Probe", "Probe answer", "Report", "Pair's note" }
 local marks = { [0] = "none", "off path", "port down", "revisit", "wrong hash", "malformed ID",
                 "stretch blocked" }
 
@@ -83,6 +85,7 @@ number("status.acknowledged", 8, "Highest control counter received")
 number("status.acknowledged_bits", 8, "Received before it", nil, base.HEX)
 number("status.digest", 8, "Database digest", nil, base.HEX)
 number("status.stops_within", 2, "Stops within, ms")
+number("echo.late", 1, "A worker is late")
 number("item", 1, "Item", item_types)
 for _, owner in ipairs({ "advert", "summary" }) do
   number(owner .. ".origin", 2, "Origin")
@@ -156,6 +159,7 @@ flag("record.patient", 8, "Patient")
 flag("record.met_ect1", 16, "Met ECT(1)")
 flag("record.delayed", 64, "Delayed")
 flag("record.detour", 32, "Detour")
+flag("record.colour", 32, "Colour")
 number("record.waited", 1, "Waited (4 ms)")
 other("bytes", "path_id", "Path ID")
 number("path.port", 1, "Port")
@@ -293,6 +297,8 @@ local function dissect_control(body, tree)
       item:add(branch, "run")
     elseif type_range:uint() == STOPPING then
       item:add(branch, "status.stops_within")
+    elseif type_range:uint() == ECHO then
+      item:add(branch, "echo.late")
     elseif type_range:uint() == PIECE then
       item:add(branch, "advert.origin", "advert.part", "advert.sequence", "advert.hash", "cut.index", "cut.count")
     end
@@ -385,7 +391,7 @@ local function dissect_record(range, pinfo, tree)
   branch:add_le(fields["record.stamped_at"], stamp)
   local path_id_size = bits(stamp:le_uint(), 0, 10)
   local flags = record:add_flags(branch, "record.congested", "record.rerouted", "record.completed",
-    "record.patient", "record.met_ect1", "record.detour", "record.delayed")
+    "record.patient", "record.met_ect1", kind == IP_PACKET and "record.colour" or "record.detour", "record.delayed")
   record:add(branch, "record.waited")
   local route = mark ~= 0 and "downgraded" or path_id_size > 0 and "stamped" or "default route"
   branch:append_text(string.format(": %s for router %d, %s", record_kinds[kind] or "?", egress, route))
@@ -499,6 +505,7 @@ function plantain.dissector(buffer, pinfo, tree)
   local size = segment_size(buffer)
   for at = 0, buffer:len() - 1, size do
     local range = buffer(at, math.min(size, buffer:len() - at))
+    if range:len() == SEPARATOR_SIZE then break end
     local branch = tree:add(plantain, range)
     local ok, cause = pcall(dissect_datagram, range, pinfo, branch)
     if not ok then branch:add_proto_expert_info(malformed, "Malformed: " .. tostring(cause)) end

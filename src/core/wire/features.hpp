@@ -25,8 +25,11 @@ inline constexpr std::uint32_t kHeedsAccusations = 1 << 10;
 // It is a border, so BGP chooses the exit for what it has learnt (rule T11). Only such a router sets it.
 inline constexpr std::uint32_t kIsBorder = 1 << 14;
 
+// It counts what each ingress sends it, and answers their notes (rule P11). It needs no other router.
+inline constexpr std::uint32_t kCountsPairs = 1 << 11;
+
 // Of this release.
-inline constexpr std::uint32_t kFeatures = kBaseFeatures | kSharesBundles | kHeedsAccusations;
+inline constexpr std::uint32_t kFeatures = kBaseFeatures | kCountsPairs | kSharesBundles | kHeedsAccusations;
 
 inline std::uint32_t features_of(const Advert& first_part) {
   return ByteReader(first_part.item(AdvertItem::kFeatures)).read<std::uint32_t>();

@@ -12,6 +12,7 @@
 #include "runtime/base/io_counters.hpp"
 #include "runtime/base/settings.hpp"
 #include "runtime/udp/underlay.hpp"
+#include "runtime/worker/worker_lateness.hpp"
 
 namespace plantain {
 
@@ -19,6 +20,7 @@ struct DataPlaneCounters {
   ForwardCounters forwarding;
   IoCounters io;
   std::map<PortNumber, LinkFigures> links;
+  std::uint64_t unread = 0;  // Of `io`, what customers sent that was dropped before the forwarder saw it.
 };
 
 // What one worker is connected to. It begins as the real underlay and nothing else.
@@ -52,6 +54,9 @@ class DataPlane {
   // The workers have read all packets that came before this.
   Instant all_read_until() const;
 
+  // Null ends the sampling.
+  void set_sampler(const std::shared_ptr<PacketSampler>& sampler);
+
   void check_link(PortNumber port);
   // Polls as readable while verdicts wait.
   int verdict_descriptor() const;
@@ -59,10 +64,15 @@ class DataPlane {
 
   // Each is the worst worker's; see WorkerLateness. A rise in the first makes verdict_descriptor() readable.
   Duration recent_lateness() const;
-  Duration overdue(Instant now) const;
+  Duration overdue(Instant now, Duration least = kUsualOverrun) const;
+  // Any worker is; see ThrottleWatch.
+  bool is_throttled() const;
 
   DataPlaneCounters counters() const;
   LinkFigures link_figures(PortNumber port) const;
+
+  PairBook& pair_book();
+  void send_pair_notes(std::vector<std::pair<RouterId, Bytes>> notes);
 
   void send_probe(Probe probe);
   // Polls as readable while answers wait.

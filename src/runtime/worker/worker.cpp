@@ -1,6 +1,7 @@
 #include "runtime/worker/worker.hpp"
 
 #include "core/wire/datagram.hpp"
+#include "runtime/udp/lane_separator.hpp"
 #include "runtime/udp/udp_underlay.hpp"
 
 namespace plantain {
@@ -33,10 +34,11 @@ Worker::Worker(const DataPlaneSettings& settings, unsigned index, const RewireWo
                WorkerMail& mail)
     : settings_(settings),
       wiring_(wire(index, rewire)),
-      access_(settings, index, counters_),
+      access_(settings, index, access_counters_),
       forwarder_({.links = {.worker = index, .workers = settings.workers, .strands = strand_use(settings)},
                   .observer = wiring_.observer.get(),
-                  .legacy_routing = wiring_.legacy_routing},
+                  .legacy_routing = wiring_.legacy_routing,
+                  .pairs = &mail.pairs},
                  *this),
       batch_(settings.udp_gro ? kCoalescedBatch : kPlainBatch, kLongestMessage, Senders::kIgnored),
       memory_(settings.workers),
@@ -60,7 +62,10 @@ void Worker::add_counters_to(DataPlaneCounters& total) const {
       forwarder_.add_link_figures_to(total.links[PortNumber(port)], PortNumber(port));
   }
   total.io[IoEvent::kSocketOverflow].add(wiring_.underlay->drops());
-  total.io[IoEvent::kAccessOverflow].add(access_.drops());
+  const std::uint64_t overflows = access_.drops();
+  total.io.add(access_counters_);
+  total.io[IoEvent::kAccessOverflow].add(overflows);
+  total.unread += overflows + access_counters_(IoEvent::kStale);
 }
 
 int Worker::descriptor(Input input) const {
@@ -116,7 +121,8 @@ void Worker::read_links(Input input, Scheduler& scheduler) {
       forwarder_.note_socket_drop();
       continue;
     }
-    forwarder_.receive_burst(message.bytes, message.segment_size, message.tos, waited);
+    if (!is_separator(message))
+      forwarder_.receive_burst(without_separator(message), message.segment_size, message.tos, waited);
   }
 }
 
@@ -180,10 +186,9 @@ void Worker::catch_up_forwarder(Instant now) {
 
 void Worker::send_by(Strand strand, const LinkSession& link, ByteView datagrams, std::size_t segment_size,
                      std::uint8_t tos) {
-  const unsigned lane = lane_in(load<DatagramHeader>(datagrams.data()).kind);
   wiring_.underlay->send({link.port, link.data_destination(tos), datagrams, segment_size,
                           link.roaming_data_address.has_value(), strand,
-                          link.lanes.place_of(lane, settings_.workers)});
+                          link.lanes.count > settings_.workers});
 }
 
 void Worker::pass_on(ByteView report, bool is_detoured) {
