@@ -1,0 +1,58 @@
+# Asking the control thread of a silent neighbour
+
+## The problem
+
+Among 420 routers on one host, the tail of every kind of change came from storms of false alarms. A few workers were late by 30 to 100 ms, because traffic had just set in or the hypervisor had taken a core.
+Their links were costed out, the news filled the cores, and more workers were late. One such storm put a harmless change of cost at 545 ms, and [accusations](accusations.md) multiplied the count.
+
+A single false alarm also refuted all proofs for 10 s or more (L13). A crash was then found after 45 ms, not 30. Nearly every run had such an alarm in its cold start.
+
+## What was built
+
+| | |
+| --- | --- |
+| **Echoes** (L17) | When an inquiry is turned back or a link is silent, the control thread asks its neighbour's. That one outranks the workers, and seldom shares their stall. If it says that a worker has missed its turn, the alarm waits. If it says nothing either, the router is lost at once. |
+| **Hubs go first** | On a crowded host a hub makes a round every 3.3 ms at the control thread's priority, and an edge every 6.6 ms. Both used to take 4.4. |
+| **The cadence begins at once** | With over four runnable threads a core, a worker does not wait for two measures of the host. |
+| **A cold start refutes nothing** | A router keeps no record of alarms in its first 2 s. |
+| **Fewer accusations** | None against a router that has stalled within a minute. While proofs are doubted it takes a second alarm. |
+| **A router that stays lost is a change** (M7) | Its links are suspect before they go, so its death never freed other pairs from waiting. |
+
+## Each change alone
+
+These are single runs on 32 EPYC threads, unless a count is given. The hypervisor took 30 to 50% in bursts of a second or so in half of all runs, and those are left out where a row does not name them.
+
+| Change | Measured on | Without | With |
+| --- | --- | --- | --- |
+| Hubs go first | The routers' cores, in two pairs of runs | 19.4, 20.0 | 19.0, 19.6 |
+| | Their median delay, ms | 24.1, 23.8 | 22.9, 22.6 |
+| The cadence begins at once | The first 1.5 s of `peak-80.toml`, four runs: false alarms | 84, 0, 0, 82 | 0, 0, 176, 0 |
+| | Late packets in the runs with no storm | 7,400, 7,900 | 4,000 to 5,900 |
+| Those two, and echoes | The same four runs: false alarms | | 0, 0, 0, 0 |
+| Echoes, with the quick cadence | False alarms in runs with bursts of theft | 221, 249 | 16 to 178 in ten runs |
+| A missed echo is a proof | The first alarm of a crash while proofs are trusted, ms | 28 to 41 | 15 to 29 |
+| A lost router is a change | Of a run's crashes number 4 to 7, those that made a pair wait 300 ms | 2 in each of five runs | 0 in one; theft spoilt another |
+| Fewer accusations | Twelve simulated routers that stall whole, 12 seeds: link ends costed out. 0.10.0 has 1,396. | 1,481 | 1,428 |
+| | The same with stalls of 10 to 50 ms. 0.10.0 has 241. | 271 | 269 |
+
+The rule for cold starts was not measured alone. The theft differed from run to run, so its row shows little.
+
+FINAL
+
+## What failed, and wrong guesses
+
+- **That the quick cadence would end the storm at traffic's onset.** Alone it left one in four, and the largest.
+- **No accusation at all while proofs are doubted** brought the twelve routers level with 0.10.0, at 1,399 and 252. But a crash in that time is then the storm that it was in 0.10.0, so we kept the middle way. Where whole routers stall, false alarms are still 2 to 12% more.
+- **Stubs' control threads at nice 15** showed no gain beyond the noise in five runs, and need a privilege to undo.
+- **Huge pages for the program's text, and for its heap.** The kernel of the measuring machine mapped none of the text and 80 MB of all 420 heaps, so the runs showed nothing.
+
+## Dropped on paper
+
+A dead process can be known at once. Its host answers with "port unreachable", or a small process beside it could send a sealed last word. That would also end M7's wait.
+But a lab's router stands for a whole machine, which does neither, so the gain would have been the lab's alone. Linux also sends only six such errors in a burst, except over loopback, and data would draw them first.
+
+## The floors
+
+- **A crash in a network that has been stable for 3.5 s** makes a pair with no other two paths wait 300 ms. The fourth promise holds through a stall, and nothing tells a stall from a death sooner. No p99 over such crashes can be 80 ms.
+- **Otherwise a crash costs the time to its alarm, and 5 to 20 ms** for the news to reach the sources. The alarm needs a missed answer, an inquiry and its return, and a missed echo: about 15 ms at this cadence.
+- **CPU.** A wake-up of a control thread costs about 100 µs on this host, with a flat profile of which the kernel has 38%. A link's change takes three for each router, and a router's about ten.
