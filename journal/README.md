@@ -212,6 +212,8 @@ Under each subject, decisions come first and then faults (`bug-…`).
 
 - [Meeting BGP in the kernel's tables](bgp-tables.md)
 - [Linux names a border's exits](borders-name-the-egress.md)
+- [A customer's backup circuit is in place beforehand](backup-circuits.md)
+- [BIRD missed a loopback's change while it wrote a full table](bug-bird-misses-a-second-cut.md)
 - [Leading traffic into the device by rule](capture-by-rule.md)
 - [What the host does with a prefix that is not installed](held-prefixes.md)
 - [Advertising only what the host can deliver](kernel-routes.md)
@@ -280,7 +282,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 ## Stock routers
 
 - [BGP's routes among stock routers](bgp-among-stock-routers.md)
-- [Several OSPF areas](stock-areas.md)
+- [Several OSPF areas, or IS-IS levels](stock-areas.md)
 - [Failures among stock routers](stock-failures.md)
 - [Paths that cross no stock router twice](stock-paths.md)
 - [Surviving a stall under the stock socket limit](stock-socket-buffers.md)
@@ -391,6 +393,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [A cold start that fed on itself](starved-cold-start.md)
 - [Staying awake by default](staying-awake.md)
 - [Sharing a tunnel among the workers](steering-tunnels.md)
+- [Transit, a fifth search](transit-speed.md)
 - [A neighbour that ran in turns was taken for a full link](bug-busy-neighbor-taken-for-full-link.md)
 - [Cuts were eight times as slow on a busy host](bug-cuts-slow-on-a-busy-host.md)
 - [Routers short of CPU collapsed](bug-overload-collapse.md)
@@ -398,6 +401,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [A link that drops segmented sends without a word](bug-silent-offloads.md)
 - [TCP starved beside a UDP flood](bug-tcp-starves-beside-a-flood.md)
 - [Traffic stays on a starved router](bug-traffic-stays-on-a-starved-router.md)
+- [A router that stands still drains itself](self-drain.md)
 
 ## Scale and past runs
 
@@ -410,6 +414,9 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [Past runs](past-runs.md)
 - [Being fair to FRR and BIRD](peers.md)
 - [Runs of 0.9.0 on many machines](runs-at-scale.md)
+- [Runs of 0.11.0 at 4,200 routers](runs-at-4200.md)
+- [A worker waited for the table of descriptors](bug-worker-waits-for-the-descriptor-table.md)
+- [Reports of loss fed themselves](bug-loss-reports-feed-themselves.md)
 - [Judging a run in which hosts starve](starved-hosts.md)
 - [What a change costs among 10,000 routers](ten-thousand-routers.md)
 - [Where the time goes](where-the-time-goes.md)
@@ -419,11 +426,13 @@ Under each subject, decisions come first and then faults (`bug-…`).
 
 - [Generators that keep up on a full machine](cheap-generators.md)
 - [Explaining a loss from one router](history-from-advertisements.md)
+- [sFlow, and the fleet's digest](sflow.md)
 - [Queues and stalls in the lab](lab-capacities.md)
 - [A daemon for the lab](lab-daemon.md)
 - [Running 420 routers on four cores](lab-fit.md)
 - [Traffic with no table, and hosts with no coordinator](lab-traffic.md)
 - [The live map](live-map.md)
+- [Loss and delay between edge routers](pair-loss-and-delay.md)
 - [What `plan` says a rollout carries](plan-capacity.md)
 - [The plan's loads come from the routers' own balancing](plan-runs-the-routers.md)
 - [Loads and losses in Mbit/s](plan-what-if.md)

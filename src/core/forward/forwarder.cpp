@@ -14,6 +14,7 @@
 #include "core/forward/lane_choice.hpp"
 #include "core/forward/next_hop.hpp"
 #include "core/forward/no_egress.hpp"
+#include "core/forward/pair_counter.hpp"
 #include "core/forward/path_following.hpp"
 #include "core/forward/prefix_table.hpp"
 #include "core/forward/probes.hpp"
@@ -77,10 +78,11 @@ class Forwarder::Engine {
     if (!same_reach) review_waits_for_routers();
     review_waiting(links_.now());
     route_returned();
-    held_.sift([this](Record& record, Arrival arrival, Instant /*deadline*/) {
+    held_.sift([this](Record& record, Arrival arrival, Instant deadline) {
       const Decision decision = next_hop_.decide(record);
-      if (decision.drop != PacketDrop::kTrail) conclude(record, arrival, decision);
-      return decision.drop == PacketDrop::kTrail;
+      if (decision.drop == PacketDrop::kTrail) return true;
+      note_hold(record, deadline);
+      return conclude(record, arrival, decision), false;
     });
   }
 
@@ -143,7 +145,9 @@ class Forwarder::Engine {
   }
 
   void set_short_of_memory(bool is_short) { is_short_of_memory_ = is_short; }
+  PacketAccounts& accounts() { return accounts_; }
   Probes& probes() { return probes_; }
+  PairCounter& pairs() { return pairs_; }
   Links& links() { return links_; }
   SenderSignals& signals() { return signals_; }
   const ForwardCounters& counters() const { return counters_; }
@@ -178,6 +182,7 @@ class Forwarder::Engine {
     if (crossing.has_signal)
       record.header.flags |= flags_for_signal(record.header.kind, record.payload, crossing);
     if (record.header.kind == RecordKind::kLinkReport) return courier_.carry(record);
+    if (record.header.kind == RecordKind::kPairNote) return pairs_.carry(record);
     accounts_.count_in(crossing.port, record.payload.size());
     note_delays(record, crossing, may_hold ? input_wait_ : 0ns);
     signal_if_due(record);
@@ -186,9 +191,13 @@ class Forwarder::Engine {
   }
 
   void note_delays(Record& record, const Crossing& crossing, Duration input_wait) const {
-    if (crossing.is_repair || is_long_in_fibre(record, crossing.port))
-      record.header.flags |= RecordHeader::kDelayed;
-    if (const Duration wait = crossing.repair_delay + input_wait; wait > 0ns) record.header.add_wait(wait);
+    const Duration wait = crossing.repair_delay + input_wait;
+    if (wait > 0ns) record.header.add_wait(wait);
+    if (!crossing.is_repair && !is_long_in_fibre(record, crossing.port)) return;
+    // The wait has counted whole, and so stands for as long again. A loss shows within a round trip.
+    const Duration round_trip = round_trip_by(crossing.port);
+    const Duration rest = round_trip / 2 + (crossing.is_repair ? round_trip + crossing.unseen_delay : 0ns);
+    record.header.add_delay(std::max(rest - wait, Duration{}));
   }
 
   [[gnu::noinline]] void take_frame(Record record, Crossing crossing) {
@@ -251,6 +260,7 @@ class Forwarder::Engine {
     DataLink* const link = lane_for(record, port);
     ClassQueue* const queue = link->queue_for_frame(tos);
     if (queue == nullptr || is_short_of_memory_ || size + kTrailHopSize > kMaxFrameRecordSize) return false;
+    if (record.header.hops == 0 && !pairs_.colour(record.header, tos, frame.segments())) return false;
     accounts_.settle_frame(record, frame, arrival, port);
     counters_.passed_on.add(arrival.port != PortNumber::kNone ? frame.segments() : 0);
     counters_.packets[PacketTotal::kSentInFrames].add(frame.segments());
@@ -263,7 +273,7 @@ class Forwarder::Engine {
     return 1us * links_.figures(port)->gauges(LinkGauge::kRoundTripMicroseconds);
   }
 
-  // Rule P3. No field adds lengths up, so the n-th link may take only an n-th of what the first may.
+  // Rule P3. Short links are not counted, so the n-th may take only an n-th of what the first may.
   bool is_long_in_fibre(const Record& record, PortNumber port) const {
     return record.header.hops * round_trip_by(port) >= kNotableWait;
   }
@@ -354,7 +364,7 @@ class Forwarder::Engine {
 
   void take_back(const ReturnedRecord& returned) {
     const auto header = load<RecordHeader>(returned.bytes.data());
-    if (header.kind == RecordKind::kLinkReport) return;
+    if (header.kind == RecordKind::kLinkReport || header.kind == RecordKind::kPairNote) return;
     if (!returned.is_undelivered) {
       counters_.packet_drops[PacketDrop::kUnacknowledged].add(returned.packets - 1);
       return counters_.count_drop(PacketDrop::kUnacknowledged, {}, header.egress);
@@ -372,6 +382,7 @@ class Forwarder::Engine {
     record.header.size -= kTrailHopSize;
     record.trail = {record.trail.bytes().data(), record.header.hops};
     record.header.add_wait(returned.kept);
+    if (record.header.hops == 0 && record.header.kind == RecordKind::kIpPacket) pairs_.take_back(record);
     counters_.packets[PacketTotal::kTakenBack].add();
     if (table_.mode == Mode::kMultipath) undo_own_steering(record);
     const Arrival arrival{returned.port, Downgrade{record.header.mark}, true};
@@ -446,7 +457,6 @@ class Forwarder::Engine {
   // Rule M7. If there is no room, all that wait go on, so that this one passes none of them.
   [[gnu::noinline]] bool wait(Record record, Arrival arrival) {
     const Instant deadline = links_.now() + kLongestHold;
-    record.header.flags |= RecordHeader::kDelayed;
     if (!waiting_.add(record, arrival, deadline)) return review_waiting(kNever), false;
     counters_.packets[PacketTotal::kHeld].add();
     waiting_due_ = std::min(waiting_due_, deadline);
@@ -464,10 +474,15 @@ class Forwarder::Engine {
         undo_own_steering(record);
       if (is_steerable(record)) stamp(record);
       if (!may_stay) record.header.flags &= ~RecordHeader::kPatient;
-      if (!may_stay || !must_wait(record, arrival)) return route(record, arrival), false;
+      if (!may_stay || !must_wait(record, arrival))
+        return note_hold(record, deadline), route(record, arrival), false;
       waiting_due_ = std::min(waiting_due_, std::max(deadline, now + kLookInterval));
       return true;
     });
+  }
+
+  void note_hold(Record& record, Instant deadline) const {
+    record.header.add_delay(kLongestHold - std::min(deadline - links_.now(), kLongestHold));
   }
 
   bool is_own_stamp(const Record& record) const { return table_.paths && record.is_stamped_here(); }
@@ -493,7 +508,6 @@ class Forwarder::Engine {
   }
 
   [[gnu::noinline]] bool hold(Record record, Arrival arrival) {
-    record.header.flags |= RecordHeader::kDelayed;
     const bool is_held = held_.add(record, arrival);
     counters_.packets[PacketTotal::kHeld].add(is_held);
     return is_held;
@@ -633,6 +647,7 @@ class Forwarder::Engine {
         return egress_.add(record, arrival);
       }
     }
+    if (record.header.hops == 0 && is_customers) pairs_.count_entry(record, tos, decision.drop);
     if (!accounts_.settle(record, arrival, decision)) return;
     counters_.passed_on.add(is_customers && arrival.port != PortNumber::kNone);
     send(record, {link, queue, {table_.self, in_trail}, {}, tos});
@@ -711,6 +726,7 @@ class Forwarder::Engine {
   Links links_;
   NextHop next_hop_{table_, links_.next_routers(), counters_, settings_.legacy_routing};
   ReportCourier courier_{table_, links_, next_hop_};
+  PairCounter pairs_{settings_.pairs, settings_.links.worker, table_, links_, next_hop_};
   HeldPackets held_{kMostHeldBytes};
   HeldPackets waiting_{kMostWaitingBytes};
   WaitingRoom for_routers_{kMostBytesForRouters, WaitingRoom::kLongestInAll};
@@ -727,11 +743,11 @@ class Forwarder::Engine {
   SenderSignals signals_;
   // With their egresses. They leave later, since one may arise while the held packets are being sifted.
   std::vector<std::pair<RouterId, Bytes>> errors_;
-  CustomerEdge edge_{table_, shell_, counters_, settings_.observer,
-                     std::bind_front(&Engine::wait_to_enter, this)};
+  CustomerEdge edge_{
+      table_, shell_, counters_, pairs_, settings_.observer, std::bind_front(&Engine::wait_to_enter, this)};
   PacketAccounts accounts_{table_, counters_, settings_.observer};
   Probes probes_{table_, shell_, std::bind_front(&Engine::originate, this)};
-  Egress egress_{table_, shell_, counters_, accounts_, edge_};
+  Egress egress_{table_, shell_, counters_, accounts_, edge_, pairs_};
 };
 
 Forwarder::Forwarder(ForwarderSettings settings, ForwarderShell& shell)
@@ -754,6 +770,7 @@ void Forwarder::inject_frame(MutableByteView frame, Duration waited, RouterId na
   engine_->inject_frame(frame, waited, named);
 }
 void Forwarder::send_probe(const Probe& probe) { engine_->probes().send(probe); }
+void Forwarder::send_pair_note(RouterId to, Bytes note) { engine_->pairs().send_note(to, std::move(note)); }
 Instant Forwarder::advance() { return engine_->advance(); }
 
 void Forwarder::note_overflow() { engine_->links().note_overflow(); }
@@ -761,6 +778,9 @@ void Forwarder::note_socket_drop() { engine_->links().note_socket_drop(); }
 void Forwarder::note_behind() { engine_->links().note_behind(); }
 void Forwarder::set_standing_wait(Duration wait) { engine_->signals().set_standing_wait(wait); }
 void Forwarder::set_short_of_memory(bool is_short) { engine_->set_short_of_memory(is_short); }
+void Forwarder::set_sampler(std::shared_ptr<PacketSampler> sampler) {
+  engine_->accounts().set_sampler(std::move(sampler));
+}
 std::uint64_t Forwarder::packets_shed() const { return engine_->links().packets_shed(); }
 Instant Forwarder::last_paced() const { return engine_->links().last_paced(); }
 

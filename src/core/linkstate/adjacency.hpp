@@ -68,6 +68,8 @@ class Adjacency {
   const LinkFindings* findings() const {
     return status() == LinkStatus::kSuspect ? &session_->findings : nullptr;
   }
+  // It stated no lateness when the link was last up.
+  bool is_neighbor_prompt() const { return is_neighbor_prompt_; }
   bool echoes(Instant now) const { return session_ && session_->echoes.is_answered(now); }
   unsigned loss_grade() const { return standing_.loss_grade(); }
   void advise(LinkAdvice advice) { context_.ports_changed |= standing_.advise(advice); }
@@ -224,6 +226,7 @@ class Adjacency {
   bool may_lead_elsewhere_ = false;  // The far end has been edited since the last session.
   bool was_drained_ = false;
   bool neighbor_had_drained_ = false;
+  bool is_neighbor_prompt_ = false;
   Instant next_offer_{};
   Sightings sightings_;
   // Not advertised before these (rule S5).

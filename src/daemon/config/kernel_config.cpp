@@ -26,7 +26,8 @@ KernelSettings read_kernel_tables(const TomlTable& table, bool has_tun,
 }
 
 void convert_border(RouterConfig& config) {
-  if (config.kernel == KernelSettings{}) return;
+  config.router.is_border = config.kernel != KernelSettings{};
+  if (!config.router.is_border) return;
   config.kernel = {.install_table = kMainTable};
   config.capture.destinations.clear();
 }

@@ -10,6 +10,7 @@
 
 #include "core/control/control_plane.hpp"
 #include "core/control/stop_watch.hpp"
+#include "core/forward/pair_meter.hpp"
 #include "core/link/base/link_constants.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/host/customer_side.hpp"
@@ -26,6 +27,7 @@
 #include "daemon/status/policy_log.hpp"
 #include "daemon/status/prober.hpp"
 #include "daemon/status/recorder.hpp"
+#include "daemon/status/sflow_agent.hpp"
 #include "daemon/status/snapshots.hpp"
 
 namespace plantain {
@@ -65,6 +67,8 @@ class Router final : private ControlShell {
   HistorySnapshot history(Instant since, std::size_t most) { return recorder_.snapshot(since, most, now_); }
   void note(RouterNews::Kind event) { recorder_.note(event, now_); }
   Prober& prober() { return prober_; }
+  std::string name_of(RouterId router) const { return recorder_.name_of(router); }
+  PairMeter& pair_meter() { return pair_meter_; }
 
  private:
   void send(PortNumber port, Channel channel, ByteView datagram) override;
@@ -74,6 +78,7 @@ class Router final : private ControlShell {
   void follow(PortNumber port, const Endpoint& to) override { sockets_.follow(port, to); }
   void fill_random(MutableByteView bytes) override;
   unsigned workers() const override { return data_.workers(); }
+  Bytes profile() const override { return profile_; }
   void reserve_sequence(Sequence limit) override;
   void report(const LinkStateEvent& event) override;
   void will_store(const Advert& advert) override { recorder_.will_store(advert, now_); }
@@ -86,6 +91,8 @@ class Router final : private ControlShell {
   Duration time_of_day(Instant at) const override;
   bool has_room_for_prefixes(std::size_t bytes) override;
   Duration workers_lateness() const override { return workers_lateness_; }
+  bool is_throttled() const override { return data_.is_throttled(); }
+  void note_self_drain(bool is_on) override;
   bool is_worker_overdue() const override { return data_.overdue(now_, kAcknowledgementDelay) > 0ns; }
 
   void take_turn(const std::function<void()>& on_hangup);
@@ -110,6 +117,7 @@ class Router final : private ControlShell {
   std::optional<StopWatch> stop_;
   bool may_go_ = false;
   PathSettings path_settings_;
+  Bytes profile_;
   Endpoint listen_;
   PortInterfaces interfaces_;
 
@@ -128,6 +136,8 @@ class Router final : private ControlShell {
   const std::shared_ptr<StrandSources> strand_sources_;  // Null without [igp].
   DataPlane data_;
   Prober prober_{data_};
+  SflowAgent sflow_{data_};
+  PairMeter pair_meter_;
   StateFolder& state_;
   std::optional<RouterSettings> unpresumed_;
   std::vector<PortNumber> last_drained_;  // By the neighbours' word, while the disk does not answer.

@@ -43,10 +43,10 @@ class TableCopy {
   void touch_ipv6_routes();
 
   const KernelRoutes* routes_at(const DumpPosition& position) const;
+  // Adds those that it has routes for, of the prefix and all inside it. One may come twice.
+  void list_within(const IpPrefix& outer, std::vector<IpPrefix>& prefixes) const;
   Outcome outcome_of(const KernelRoute::NextHop& hop, IpFamily family) const;
   Outcome outcome_of(const KernelRoute& route, IpFamily family) const;
-  // Its own, or its object's.
-  KernelRoute::NextHops next_hops_of(const KernelRoute& route, IpFamily family) const;
   bool has_users(Via via, std::size_t count) const;
   bool is_working(Via via) const;
 

@@ -3,7 +3,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "common/base/boxed.hpp"
 #include "common/base/bytes.hpp"
 #include "common/base/ip.hpp"
 #include "common/base/time.hpp"
@@ -14,8 +13,7 @@ namespace plantain {
 struct KernelRoute {
   struct NextHop {
     int interface = 0;
-    IpAddress gateway;              // 0.0.0.0 for none.
-    std::uint8_t extra_weight = 0;  // Beyond 1.
+    IpAddress gateway;  // 0.0.0.0 for none.
     bool is_dead = false;
     bool is_revived : 1 = false;        // IPv4 only. Linux has missed that its interface has no carrier.
     bool has_ipv6_gateway : 1 = false;  // Though the route is IPv4.
@@ -24,12 +22,6 @@ struct KernelRoute {
     bool operator==(const NextHop&) const = default;
   };
   using NextHops = absl::InlinedVector<NextHop, 1>;
-  struct BySource {
-    IpPrefix sources;
-    std::uint32_t metric = 0;
-
-    bool operator==(const BySource&) const = default;
-  };
 
   std::uint64_t identity = 0;  // A hash of what tells it from others of its prefix and metric.
   Instant expires = kNever;
@@ -44,7 +36,6 @@ struct KernelRoute {
   bool is_written_by_router : 1 = false;
   bool shares_load = false;  // IPv6 only: with its siblings, which are the others of its metric that do.
   NextHops next_hops;
-  Boxed<BySource> by_source;
 
   bool is_same_as(const KernelRoute& other) const {
     return metric == other.metric && identity == other.identity;

@@ -53,6 +53,11 @@ Instant DataPlane::all_read_until() const {
   return earliest;
 }
 
+void DataPlane::set_sampler(const std::shared_ptr<PacketSampler>& sampler) {
+  for (auto& tasks : parts_->mail.tasks)
+    tasks.put([sampler](Forwarder& forwarder) { forwarder.set_sampler(sampler); });
+}
+
 void DataPlane::check_link(PortNumber port) {
   for (auto& tasks : parts_->mail.tasks)
     tasks.put([port](Forwarder& forwarder) { forwarder.check_link(port); });
@@ -73,6 +78,10 @@ Duration DataPlane::overdue(Instant now, Duration least) const {
   return worst;
 }
 
+bool DataPlane::is_throttled() const {
+  return std::ranges::any_of(parts_->threads, &WorkerThread::is_throttled);
+}
+
 DataPlaneCounters DataPlane::counters() const {
   DataPlaneCounters total;
   for (WorkerThread& thread : parts_->threads) thread.worker().add_counters_to(total);
@@ -83,6 +92,15 @@ LinkFigures DataPlane::link_figures(PortNumber port) const {
   LinkFigures total;
   for (WorkerThread& thread : parts_->threads) thread.worker().add_link_figures_to(total, port);
   return total;
+}
+
+PairBook& DataPlane::pair_book() { return parts_->mail.pairs; }
+
+void DataPlane::send_pair_notes(std::vector<std::pair<RouterId, Bytes>> notes) {
+  if (notes.empty()) return;
+  parts_->mail.tasks.front().put([notes = std::move(notes)](Forwarder& forwarder) {
+    for (const auto& [to, note] : notes) forwarder.send_pair_note(to, note);
+  });
 }
 
 void DataPlane::send_probe(Probe probe) {

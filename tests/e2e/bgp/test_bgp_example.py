@@ -102,7 +102,7 @@ def check_backup_circuit(borders):
 
 def test_the_example_carries_traffic_through_a_failure_of_each_part(borders):
     wait_until_all_is_well(borders)
-    assert sum(entry["prefix_count"] for entry in borders.routers["core"].ask("database")) == 10
+    assert sum(entry["prefix_count"] for entry in borders.routers["core"].ask("database")) == 14
     check_filters(borders)
     check_backup_circuit(borders)
 
@@ -286,6 +286,51 @@ def wait_until_south_goes_by_edge(borders):
              "the customer's routes by edge")
 
 
+def test_a_backup_circuit_takes_over_before_bgp_hears_and_only_then(borders):
+    """South is nearer to both upstreams than edge. Their BGP daemons stand still, and so change nothing."""
+    def by_backup():
+        (circuit,) = json.loads(borders.hosts["south"].sh("ip -json -stats link show cust1"))
+        return circuit["stats64"]["tx"]["packets"]
+
+    def reaches_customer():
+        for upstream in "first", "second":
+            borders.wait_for_delivery(upstream, NEAR_NORTH, CUSTOMER, "customer")
+
+    wait_until_all_is_well(borders)
+    wait_until_south_goes_by_edge(borders)
+    wait_for(lambda: "240.112.0.3" in borders.hosts["north"].sh("ip route show 203.0.113.0/24"), "north too")
+    before = by_backup()
+    for upstream in "first", "second":
+        assert borders.send(upstream, NEAR_NORTH[0], CUSTOMER[0], count=200) == {"customer": 200}
+    assert by_backup() < before + 40
+    for name in "north", "south":
+        for process in borders.speakers[name].processes:
+            process.send_signal(signal.SIGSTOP)
+    try:
+        borders.routers["edge"].kill()
+        reaches_customer()
+        wait_until_south_goes_by_edge(borders)
+    finally:
+        for name in "north", "south":
+            for process in borders.speakers[name].processes:
+                process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("borders", [BIRD], ids=["bird"], indirect=True)
+def test_bird_hears_of_a_cut_though_it_misses_the_notice(borders):
+    """As while it writes a full table. Its next scan of the main table is a minute after its start."""
+    south, (bird,) = borders.hosts["south"], borders.speakers["south"].processes
+    wait_until_south_goes_by_edge(borders)
+    bird.send_signal(signal.SIGSTOP)
+    try:
+        south.sh("seq -f 'route add blackhole fd99::%g table 9' 9999 | ip -batch -")
+        borders.hosts["edge"].sh("ip link set ec down; ip link set es down")
+        wait_for(lambda: "10.255.0.3" not in dict(borders.installed("south")), "edge's route to go")
+    finally:
+        bird.send_signal(signal.SIGCONT)
+    wait_for(lambda: "cust1" in south.sh("ip route show 203.0.113.0/24"), "BIRD to turn", timeout=15)
+
+
 def test_bgps_routes_return_after_linux_deletes_them_with_the_devices(borders):
     wait_until_south_goes_by_edge(borders)
     readdress = "ip address del 10.255.0.2/32 dev pl0; ip address add 10.255.0.2/32 dev pl0"
@@ -321,9 +366,12 @@ def test_bgp_resolves_a_next_hop_that_lies_in_a_network(borders):
 
 @pytest.mark.parametrize("borders", [FRR], ids=["frr"], indirect=True)
 def test_frrs_aggregates_hide_no_customer(borders):
-    lines = ["configure", "router bgp 64500", "address-family ipv4", "aggregate-address 203.0.112.0/22",
-             "exit", "address-family ipv6", "aggregate-address 2001:db8::/32"]
-    for name in "north", "edge":
+    """FRR 8.4 may make no IPv6 aggregate that it has already heard from a peer, so they differ."""
+    wait_until_all_is_well(borders)
+    for name, more in ("north", 0), ("edge", 1):
+        lines = ["configure", "router bgp 64500", "address-family ipv4",
+                 f"aggregate-address 203.0.112.0/{22 + more}", "exit", "address-family ipv6",
+                 f"aggregate-address 2001:db8::/{32 + more}"]
         borders.speakers[name].vtysh(*(word for line in lines for word in ("-c", line)))
         wait_for(lambda: borders.hosts[name].sh("ip route; ip -6 route").count("blackhole") == 2,
                  "the aggregates")
@@ -342,7 +390,6 @@ def test_frr_does_not_take_a_costed_out_border_for_the_nearest(borders):
              "the default route by south")
 
 
-@known_issue("the kernel has only BGP's best routes")
 @pytest.mark.parametrize("borders", [BIRD], ids=["bird"], indirect=True)
 def test_the_default_source_check_admits_a_customer_at_its_backup_circuit(borders):
     """Edge has no default route of its own, which would admit everything."""
@@ -355,7 +402,7 @@ def test_the_default_source_check_admits_a_customer_at_its_backup_circuit(border
     wait_until_all_is_well(borders)
     borders.edit("edge", 'source_check = "off"', "")
     borders.routers["edge"].run("reload")
-    expect_owed(borders.send("customer", CUSTOMER[0], NEAR_NORTH[0], patience=1), {"first": 40}, {})
+    assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0]) == {"first": 40}
 
 
 def test_bgp_turns_away_from_a_border_that_is_stopped_for_good_while_it_still_forwards(borders):
