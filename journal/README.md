@@ -150,6 +150,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 ## Failure detection and outages
 
 - [A router's death as one piece of news](accusations.md)
+- [Asking the control thread of a silent neighbour](echoes.md)
 - [One stage of failure detection, or two](failure-detection.md)
 - [What a false alarm costs](false-alarms.md)
 - [A link that answers nothing is withdrawn within 1.6 s](leaving-a-failed-link.md)

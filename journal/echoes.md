@@ -37,7 +37,31 @@ These are single runs on 32 EPYC threads, unless a count is given. The hyperviso
 
 The rule for cold starts was not measured alone. The theft differed from run to run, so its row shows little.
 
-FINAL
+## Together, beside 0.10.0
+
+Three runs alternated with 0.10.0's, on the same events and by one meter, with the commands of [the benchmarks](../docs/reference/benchmarks.md#outages). Every promise held in all.
+The hypervisor took up to 32% in 0.10.0's first run, 9% in its second and 13% in our first, and nothing in the other three. So only the third pair compares like with like. Cells are ms, median / p99, by run.
+
+| | Ours | 0.10.0 | Goal |
+| --- | --- | --- | --- |
+| Silent cut, 32 to 35 a run | 23 / 113; 10 / 25; 9 / 26 | 177 / 1,313; 23 / 82; 9 / 26 | 12 / 30 |
+| Told failure, p99 | 130; 15; 18 | 575; 113; 15 | 10 |
+| Change of cost, p99 | 62; 10; 4 | 1,253; 65; 30 | 5 |
+| Sham among those, p99 | 30; 2; 3 | 704; 24; 6 | 5 |
+| Crash, 10 a run | 91 / 436; 26 / 59; 23 / 65 | 600 / 2,536; 150 / 795; 93 / 442 | 30 / 80 |
+| Pause | 127 / 1,262; 37 / 280; 33 / 95 | 1,389 / 2,315; 126 / 611; 103 / 540 | |
+| Restart | 38 / 131; 0 / 77; 0 / 570 | 225 / 1,665; 36 / 732; 0 / 263 | |
+| Crash amid 5 changes of links a second, 11 a run | 69 / 116; 58 / 135; 36 / 276 | Not run | |
+| Cuts that lose a packet | 10; 1; 9 | 11; 1; 8 | One in five |
+| Thousands late with no event, among links' changes | 115; 3.6; 6.2 | 1,133; 132; 14.5 | A quarter of 0.10.0's |
+| False alarms, among links' changes | 1; 0; 0 | 169; 0; 0 | No more |
+| Among routers' changes | 54; 0; 26 | 88; 57; 15 | No more |
+| CPU for a link's change, ms | 166; 128; 142 | 301; 153; 139 | 100 |
+| For a router's | 906; 824; 844 | 1,403; 1,377; 1,137 | 500 |
+| The routers' cores among links' changes | 20.5; 14.9; 15.9 | 17.8; 20.1; 17.7 | |
+
+Pooled over all three, our cuts read 13 / 93 and our crashes 32 / 436. The third run's 26 false alarms and its restart of 570 ms show that a storm can still happen on a calm host; its cause was not traced.
+The median delay was 22.1 to 22.4 ms in earlier calm runs, against 23.1 to 24.1 before these changes. The one pair of runs that timed it beside 0.10.0 had theft of 7% and 2%, and read 25.6 against 23.3.
 
 ## What failed, and wrong guesses
 

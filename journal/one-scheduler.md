@@ -22,7 +22,7 @@ Joining for frequent rounds alone was given up on paper: a lone router on a smal
 | Moving, with hubs every 3.3 ms and edges every 6.6 | 17.4 | 14.7 | 8.7 |
 
 Joining alone shows no gain. In a second series with twice the changes, those periods and that priority together took 17.5 to 18.3 cores against 18.4 to 19.5, and 15.8 to 16.1 ms against 16.9 to 17.6, in three calm runs each. Moving as well gave 14.7 to 15.2 ms.
-But every run of that series, by every rule, had 114 to 236 false alarms, for a reason that is not known. So lateness could not be read, and none of these rules is in use yet.
+But every run of that series, by every rule, had 114 to 236 false alarms, for a reason that is not known. So lateness could not be read, and none of these rules went in then. The periods and the priority [did later](echoes.md).
 
 **The roofline** is the packets' own cost, [4.4 cores](rounds-by-the-clock.md). A round's profile is flat, and functions of a few instructions take up to 0.8% each, so we take cold caches and page tables for most of the rest.
 We had guessed that workers at one place, which run in no certain order, made most of the late packets. Parting them did not show that.
