@@ -36,7 +36,7 @@ Counting a worker that gets no turn at all went for the same reason. A router th
 ## The checker
 
 Promise 4 would have flows spread over the router that promise 3 has them leave. So a starved router that has drained itself offers no second path, like a lossy link that is advertised so.
-A router that drains itself without being starved excuses nothing.
+A router that drains itself without having been starved excuses nothing, nor on the default routes of downgraded packets; an independent model-run reading found that it had.
 
 ## Results
 

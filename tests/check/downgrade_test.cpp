@@ -101,12 +101,15 @@ TEST_F(DowngradedRoute, MayFollowACostThatARouterRaisedByItself) {
   EXPECT_EQ(violations(), 0);
 }
 
-TEST_F(DowngradedRoute, MayGoRoundARouterThatDrainedItselfLately) {
-  advertise_links(*logs['d'], 'd', 500ms, "b1*");
-  advertise_links(*logs['d'], 'd', 1s);
+TEST_F(DowngradedRoute, MayGoRoundARouterThatDrainedItselfOnlyIfItHadBeenStarved) {
+  const std::vector<Event> starvation{{.at = 0s, .kind = EventKind::kStarve, .routers = {2}, .stolen = 0.8},
+                                      {.at = 500ms, .kind = EventKind::kStarve, .routers = {2}}};
+  scenario.events = starvation;
   EXPECT_EQ(violations(), 1);
-  advertise_links(*logs['c'], 'c', 5s, "b1*");
+  advertise_links(*logs['c'], 'c', 400ms, "b1*");
   EXPECT_EQ(violations(), 0);
+  scenario.events.clear();
+  EXPECT_EQ(violations(), 1);
 }
 
 TEST_F(DowngradedRoute, MayGoRoundARouterThatAnsweredANeighborWhoseRecordsAreGone) {

@@ -117,7 +117,13 @@ bool Advertised::was_drained(RouterIndex router, Duration from, Duration to) con
 
 // Only the answer to such an accusation is left: a version that says nothing new.
 bool Advertised::may_have_been_avoided(RouterIndex router, Duration from, Duration to) const {
-  if (was_drained(router, from, to)) return true;
+  // A drain outlasts its cause by up to a minute.
+  const auto starved_it = [&](const Change& change) {
+    return change.event.at <= to && change.event.stolen > 0 &&
+           std::ranges::count(change.event.routers, router) > 0;
+  };
+  if (was_drained(router, from, to) && std::ranges::any_of(evidence_.timeline.changes(), starved_it))
+    return true;
   const auto is_answer = [&](const Version& before, const Version& next) {
     const Duration made = std::clamp(next.made, Duration{}, evidence_.run.scenario.duration);
     return next.links == before.links &&
