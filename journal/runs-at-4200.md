@@ -31,17 +31,26 @@ In a *whole* run, 30 s of 50 changes a second come first. Then a machine loses p
 | 5 | 4,200, 120 | 12 | The same | | | | Only profiled |
 | 6 | 4,200, 160 | 100, whole | And [descriptors reserved](bug-worker-waits-for-the-descriptor-table.md) | 271,489 | 350 | 8 | **Recovery broke** for 1,252 of 58,767 |
 | 7 | 4,200, 160 | 100, whole | And [a first self-drain](self-drain.md) | 609,561 | 390 | 7 | **Recovery broke** for 2,660 of 50,620, and **spreading** for 7 of 42; one route not judged |
+| 8 | 4,200, 160 | 104, whole, and three PoPs starved | All of this release's work so far, with invariants | 515,046, of which 178,447 at starved ends | 357 | 11 | **Recovery broke** for 8 of 37,314 |
 
 | The worst watched pair's loss, ms | A machine loses power | It freezes | It wakes | The partition | It heals |
 | --- | --- | --- | --- | --- | --- |
 | Run 6 | 220 | 31 | 221 | 1,153 | 603 |
 | Run 7 | 64 | 27 | 244 | 2,179 | 346 |
+| Run 8 | 36 | 143 | 422 | 1,600 | 833 |
 
-4,200 routers have their routes about 2 s after a cold start, and their paths after 3 to 5 s. The largest takes 36 to 43 MiB.
+4,200 routers have their routes about 2 s after a cold start, and their paths after 3 to 5 s. The largest takes 36 to 45 MiB.
 
 **Run 6** broke in 2 of its 16 quiet windows. Most of those packets were not traced, so the cause is inferred. In both, hubs on one machine ran for a tenth of the time and waited for a core for the rest, while the hypervisor took 35 to 55% of it.
 The second came 3 s after the freeze, when all upgraded routers search for paths at once, and the machine was not starved by the lab's measure. One of its hubs had paced a sound link and queued 750 ms.
 That is not mended, nor reproduced on one machine.
+
+**Run 8** came nearest, on the most starved machines. Seven destinations each missed one packet: four were over 1 s late, and three were lost.
+And 183 packets were sent on one link over 2 s after the partition had cut it. None of these is traced to its cause.
+Starved hosts' starts and ends left only ten quiet windows, and none for the second loss of power. A pair of hosts also lost contact at 11 s.
+Only routers of the three starved PoPs drained themselves. But the four core routers of the two large ones took 9 to 14 s, so it was not the drain that moved their traffic.
+
+**The target is missed:** no run held, let alone two in a row. The runs took 514 core-hours.
 
 **CPU** in run 6: workers took 205 cores throughout, and control 30 to 50 in quiet and 100 to 150 under the changes. A change costs about two core-seconds, with a flat profile.
 That is 294 cores for each million packets a second. Workers pay mostly for their rounds and not for packets, so 200 will take the full rate, which has not been run.
@@ -52,4 +61,4 @@ That is 294 cores for each million packets a second. Workers pay mostly for thei
 | --- | --- | --- |
 | 2 | Each lost packet cost two searches for every change and every router that it had visited, and a partition is hundreds of changes. It had not finished after 27 minutes of CPU. | Changes that go one way are taken together. Run 6 takes two minutes of CPU. Run 2 had still not finished after ten, so a run with millions of losses stays slow. |
 | 6 | One downgraded packet of 19,115 "took no default route". It avoided a stalled router that had just made a new version with no news: the answer to an accusation. The accuser's host lost power 7 s later, and its traces with it. | Such an answer counts, beside a neighbour without records. |
-| 1, 6, 7 | The search among mixtures of costs gave up. A link whose event has a doubtful time could cost as little as 0, and all of a partition's links have one. | Its lowest cost is the lowest that it ever had, which is also stricter. That settles run 6, but run 7 still had one. |
+| 1, 6, 7 | The search among mixtures of costs gave up. A link whose event has a doubtful time could cost as little as 0, and all of a partition's links have one. | Its lowest cost is the lowest that it ever had, which is also stricter. That settles run 6, but run 7 still had one. It now also tries 20,000 mixtures and not 2,000, and run 8 had none. |
