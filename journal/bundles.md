@@ -39,6 +39,17 @@ Detours and classes' paths are searched anew when a bundle's name changes.
 | Now | 1,413 | 3,050 | 1,426 |
 | Now, without bundles | 1,416 | 3,115 | 1,428 |
 
+Measured later, with `bench/capacity/bundled.py`. A load of 1 is what default routes just carry over whole bundles, and `plan` gives ECMP 1.01. Each is one run.
+
+| Run | Load, and the share delivered |
+| --- | --- |
+| Simulator, bundles of two, half upgraded, `--thin 5`, 16 s | 1.75 and 2.1: 100%, and every promise held. No higher load was tried. |
+| Real routers, bundles of four, all legacy, 150,000 packets a second, 25 s | 0.9 and 1: 100%. 1.1: 99.998%, but recovery broke. 1.2: 99.5%. |
+| The same, half upgraded | 1: 97.1 to 99.7% in five runs. 1.25: 98.2%. 1.5: 90%. 1.75: 81%. |
+
+The last row broke recovery every time. Its 420 routers kept about 26 of the host's 32 cores busy over whole runs, raised 1,000 to 5,500 false alarms, and lost most of their packets on links that were not full. So it probably measures the host, but that is not shown.
+The simulator needs about 30 core-minutes for each load with bundles of four, and no such run has been finished.
+
 A scenario's `load` still counts a bundle's traffic on one member. Sharing it there changed what stored scenarios with parallel links offer, by their number.
 
 ## Members of unequal, unstated rates
