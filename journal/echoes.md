@@ -14,7 +14,7 @@ A single false alarm also refuted all proofs for 10 s or more (L13). A crash was
 | **Echoes** (L17) | When an inquiry is turned back or a link is silent, the control thread asks its neighbour's. That one outranks the workers, and seldom shares their stall. If it says that a worker has missed its turn, the alarm waits. If it says nothing either, the router is lost at once. |
 | **Hubs go first** | On a crowded host a hub makes a round every 3.3 ms at the control thread's priority, and an edge every 6.6 ms. Both used to take 4.4. |
 | **The cadence begins at once** | With over four runnable threads a core, a worker does not wait for two measures of the host. |
-| **A cold start refutes nothing** | A router keeps no record of alarms in its first 2 s. |
+| **A cold start refutes no lost router** | A router keeps no record of such alarms in its first 2 s. |
 | **Fewer accusations** | None against a router that has stalled within a minute. While proofs are doubted it takes a second alarm. |
 | **A router that stays lost is a change** (M7) | Its links are suspect before they go, so its death never freed other pairs from waiting. |
 
@@ -35,7 +35,8 @@ These are single runs on 32 EPYC threads, unless a count is given. The hyperviso
 | Fewer accusations | Twelve simulated routers that stall whole, 12 seeds: link ends costed out. 0.10.0 has 1,396. | 1,481 | 1,428 |
 | | The same with stalls of 10 to 50 ms. 0.10.0 has 241. | 271 | 269 |
 
-The rule for cold starts was not measured alone. The theft differed from run to run, so its row shows little.
+The rule for cold starts was not measured alone. In all runs here it covered proofs of cuts too, which let a link that stalls in those 2 s raise three alarms where one is allowed. It was narrowed afterwards, and not measured again.
+The theft differed from run to run, so its row shows little.
 
 ## Together, beside 0.10.0
 
@@ -69,6 +70,8 @@ The median delay was 22.1 to 22.4 ms in earlier calm runs, against 23.1 to 24.1 
 - **No accusation at all while proofs are doubted** brought the twelve routers level with 0.10.0, at 1,399 and 252. But a crash in that time is then the storm that it was in 0.10.0, so we kept the middle way. Where whole routers stall, false alarms are still 2 to 12% more.
 - **Stubs' control threads at nice 15** showed no gain beyond the noise in five runs, and need a privilege to undo.
 - **Huge pages for the program's text, and for its heap.** The kernel of the measuring machine mapped none of the text and 80 MB of all 420 heaps, so the runs showed nothing.
+
+FRR was not measured again: the only host that was free had 200 runnable threads. `bench/peers/scenarios/silent-1.toml` has lasting cuts and crashes for it.
 
 ## Dropped on paper
 

@@ -20,6 +20,8 @@ constexpr std::uint64_t kLeapOfRestart = 1U << 19U;
 constexpr Duration kRestartMemory = 3s;
 // It may start again at once (rule R15). Others wait as long again.
 constexpr Duration kWordForAStoppedNeighbor = 500ms;
+// Routers that start together make each other late, which says nothing of their hosts (rule L13).
+constexpr Duration kColdStart = 2s;
 // A link that has carried no data so far may begin to.
 constexpr Duration kWaitForLateData = 500ms;
 
@@ -289,7 +291,14 @@ void LinkState::review_accusations(Instant now) {
 // Rules L12 and L13.
 void LinkState::read_proofs(const Advert& part, Instant now) {
   if (!part.key().holds_links()) return;
-  context_.trust.read(part, settings().timers.suspect + context_.hesitation, now);
+  const auto names_lost_router = [&part] {
+    for (const AdvertLink link : part.links()) {
+      if (link.proof == FailureProof::kRouterLost) return true;
+    }
+    return false;
+  };
+  if (now >= started_ + kColdStart || !names_lost_router())
+    context_.trust.read(part, settings().timers.suspect + context_.hesitation, now);
   for (const AdvertLink link : part.links()) {
     if (link.proof != FailureProof::kRouterLost || part.key().origin == settings().id) continue;
     for (const auto& [number, port] : ports_) {
