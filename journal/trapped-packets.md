@@ -29,6 +29,8 @@ A router stamps only if it knows of a failure on its former route. Otherwise it 
 Among 420 real routers, over the same 102 cuts, each lost 2.7 watched packets where 0.10.0 lost 4.8. The other changes of the release were in those runs too.
 One cut in five still lost some, as before. A cut is lossless only if every packet that it traps can be stamped.
 
+Alone it was measured only thinly. In one simulated run of Corvel with 40 watched pairs at 200 packets a second, ten cuts lost 2 watched packets with the search switched off, and none with it.
+
 ## Dropped on paper
 
 - **An ID of one hop, left open** for an upgraded egress too, is shorter. But upgraded routers would then forward a stamped packet that they have not checked.
