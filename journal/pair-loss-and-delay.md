@@ -44,3 +44,29 @@ They take the default class, and skip its queue's judgement, or the fullest link
 
 With 3,000 edges, a question and an answer for every pair every 4 s would be 4.5 million notes a second, whatever the traffic. Hence the allowance, and catching up when an operator asks.
 The simulator runs no meter, so its runs are as before.
+
+## Against a customer's record
+
+Five real routers with 1 to 4 workers and a full link went through ten random crashes, restarts and pauses, under 6 seeds. `sent` less `lost` equalled the receiver's count each time.
+But `sent` fell short by up to 12%. We had taken a socket's overflow for the only loss before reading, and a paused ingress also discards what has waited too long. Both now count as `unread`, and make `lost` null.
+
+After a clean restart of the ingress under traffic nothing was unknown. After a crash and an instant start, which the egress never saw, 3,400 to 4,100 packets were.
+
+A sender whose packets were all alike got no delay under loss, since their hashes could not be matched. They are now matched by time, if the question's own way took under 200 ms.
+
+## Cost
+
+On a 32-core AMD EPYC, three runs of each in turn, with 16 free questions a round: medians, and ranges.
+
+| | Without | With |
+| --- | --- | --- |
+| `forward-core`, IMIX, ingress, ns a packet | 229 (225-236) | 233 (231-235) |
+| The same, egress | 325 (307-332) | 320 (315-325) |
+| 64 bytes, ingress | 140 (137-142) | 144 (141-156) |
+| The same, egress | 255 (252-264) | 258 (239-271) |
+| Real ingress, Mpps a core | 1.77 (1.55-1.82) | 1.46 (1.21-1.59) |
+| Real transit, which gained one comparison | 1.57 (1.26-2.03) | 1.71 (1.26-1.97) |
+| Corvel's 420 routers at 0.1 Mpps, cores | 13.4 (13.0-13.5) | 13.9 (13.1-14.1) |
+
+In memory the ingress pays 3 to 5 ns, of a real router's 550. The real ingress read 17% lower, but the transit row shows how much that machine varied, so three runs settle nothing there.
+Corvel's thin traffic is the notes' worst case, and after that run the free questions were halved to 8.
