@@ -22,6 +22,9 @@ inline constexpr std::uint32_t kSharesBundles = 1 << 9;
 // It takes all links of a router that is accused for suspect (rule L16).
 inline constexpr std::uint32_t kHeedsAccusations = 1 << 10;
 
+// It is a border, so BGP chooses the exit for what it has learnt (rule T11). Only such a router sets it.
+inline constexpr std::uint32_t kIsBorder = 1 << 14;
+
 // It counts what each ingress sends it, and answers their notes (rule P11). It needs no other router.
 inline constexpr std::uint32_t kCountsPairs = 1 << 11;
 

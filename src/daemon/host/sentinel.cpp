@@ -3,7 +3,6 @@
 #include <net/if.h>
 #include <netinet/in.h>
 #include <poll.h>
-#include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -11,8 +10,8 @@
 #include <sys/wait.h>
 
 #include <array>
-#include <csignal>
 
+#include "daemon/process/helper_process.hpp"
 #include "runtime/base/capture_settings.hpp"
 #include "runtime/base/kernel_settings.hpp"
 #include "runtime/fib/border_table.hpp"
@@ -56,11 +55,11 @@ bool hears_router_within(std::chrono::milliseconds time) {
 }
 
 void withdraw(const SignOfLife& last, const std::function<bool()>& is_called_off) {
-  if (last.order.installed == kMainTable)
-    return fence_single_addresses(static_cast<int>(last.device), is_called_off);
-  for (const std::uint32_t table : {last.order.installed, last.order.bypass}) {
-    if (table != 0) remove_routers_routes_by(static_cast<int>(last.device), table, is_called_off);
-  }
+  const RouterId router = last.order.router;
+  const int device = static_cast<int>(last.device);
+  if (last.order.is_border) return fence_single_addresses(router, device, is_called_off);
+  for (const std::uint32_t table : {capture_table_of(router), inward_bypass_of(router)})
+    remove_routers_routes_by(device, table, is_called_off);
 }
 
 // The backstop of docs/bgp.md ends a border's iBGP sessions when its host sends nothing with the links' mark.
@@ -83,7 +82,7 @@ SignOfLife watch_until_router_ends() {
       if (::recv(STDIN_FILENO, &last, sizeof last, 0) <= 0) return last;
       silence = {};
     } else if (silence < last.order.patience) {
-      if (last.order.installed == kMainTable) hold_off_backstop();
+      if (last.order.is_border) hold_off_backstop();
       if ((silence += kSignInterval) < last.order.patience) continue;
       withdraw(last, [] { return hears_router_within(0ms); });
       ::send(STDIN_FILENO, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -97,13 +96,15 @@ SignOfLife watch_until_router_ends() {
 int run_sentinel() try {
   ::prctl(PR_SET_NAME, kSentinelName.data());
   const SignOfLife last = watch_until_router_ends();
-  if (last.order.installed == kMainTable) hold_off_backstop();
+  if (last.order.is_border) hold_off_backstop();
   const auto has_router = [&] { return bool(presence_socket(last.device_name.data(), ::connect)); };
   if (!wait_for(std::not_fn(has_router), kLongestExit) || wait_for(has_router, last.order.grace)) return 0;
   withdraw(last, has_router);
-  if (last.order.bypass != 0)
-    remove_routes(routers_routes(last.order.bypass, [](const FoundRoute& /*found*/) { return true; }),
-                  has_router);
+  // The bypass may have more throws than a router has time to remove as it ends.
+  if (!last.order.is_border)
+    remove_routes(
+        routers_routes(inward_bypass_of(last.order.router), [](const FoundRoute& /*found*/) { return true; }),
+        has_router);
   return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s: %s\n", kSentinelName.data(), error.what());
@@ -139,7 +140,6 @@ StepThread::Rest Sentinel::step() {
   return {Instant::clock::now() + kSignInterval, socket_.get()};
 }
 
-// Signals that are meant for the router, its group or its service must not end it first.
 FileDescriptor Sentinel::start_process() {
   const std::string failure = fmt::format("cannot start {}", kSentinelName);
   std::array<int, 2> ends{};
@@ -147,23 +147,7 @@ FileDescriptor Sentinel::start_process() {
   FileDescriptor own(ends[0]);
   const FileDescriptor far(ends[1]);
   send_sign(own);
-  posix_spawn_file_actions_t files;
-  ::posix_spawn_file_actions_init(&files);
-  ::posix_spawn_file_actions_adddup2(&files, far.get(), STDIN_FILENO);
-  ::posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  sigset_t all;
-  ::sigfillset(&all);
-  posix_spawnattr_t attributes;
-  ::posix_spawnattr_init(&attributes);
-  ::posix_spawnattr_setsigmask(&attributes, &all);
-  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETPGROUP);
-  std::string name(kSentinelName);
-  const std::array<char*, 2> arguments{name.data()};
-  const int error =
-      ::posix_spawn(&process_, "/proc/self/exe", &files, &attributes, arguments.data(), environ);
-  ::posix_spawn_file_actions_destroy(&files);
-  ::posix_spawnattr_destroy(&attributes);
-  if (error != 0) throw std::system_error(error, std::generic_category(), failure);
+  process_ = start_helper(kSentinelName, {far.get(), STDERR_FILENO, STDERR_FILENO});
   return own;
 }
 

@@ -11,6 +11,7 @@
 #include "common/base/thread_priority.hpp"
 #include "core/linkstate/pulse_watch.hpp"
 #include "core/wire/features.hpp"
+#include "daemon/config/own_profile.hpp"
 #include "daemon/igp/igp_agent.hpp"
 #include "daemon/ports/udp_control_underlay.hpp"
 #include "daemon/process/watched_step.hpp"
@@ -107,6 +108,7 @@ RouterSettings with_drains(RouterSettings settings, const std::set<Drain>& drain
 Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& folder, Signals& signals)
     : signals_(signals),
       path_settings_(config.paths),
+      profile_(own_profile(config).encode()),
       listen_(config.listen),
       interfaces_(config.interfaces),
       sockets_(open_underlay(config, wiring), config.router.ports),
@@ -135,6 +137,7 @@ Router::Router(const RouterConfig& config, const Wiring& wiring, StateFolder& fo
   customers_.watch(
       inbox_, plane_, [this] { change_settings(settings()); }, [this] { update_carrier(); },
       [this] { publish(plane_.table()); });
+  sflow_.configure(config);
   keep_memory_in_reserve();
   guard_underlay();
   forget_lifted_drains();
@@ -176,7 +179,12 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   watch_workers();
   succession_.keep(customers_.device().get(), data_.all_read_until(), now_);
   if (igp_agent_) igp_agent_->show_life(data_.overdue(now_), now_);
-  if (igp_agent_ && at_beat) igp_agent_->note_loads(plane_.load_report());
+  if (igp_agent_ && at_beat) {
+    igp_agent_->note_loads(plane_.load_report());
+    igp_agent_->note_beside_0_10(std::ranges::any_of(
+        plane_.routers_without(kSharesBundles),
+        [this](RouterId id) { return published_routes_ && reaches(*published_routes_, id); }));
+  }
   underlay_.begin_turn(now_, at_beat);
   read_datagrams(ready, at_beat);
   if (ready == 0 && now_ < std::min(plane_.next_wake(), next_look)) return sockets_.flush();
@@ -219,6 +227,11 @@ void Router::watch_workers() {
   // Twice, since the far end may be as late, and this one later still before the next look.
   const Duration late = 2 * std::max(data_.recent_lateness(), counts ? overdue : 0ns);
   workers_lateness_ = std::max(late - SilenceLimits{}.suspect, Duration{});
+}
+
+void Router::note_self_drain(bool is_on) {
+  if (is_on) return spdlog::warn("this router gets too little CPU, so it keeps transit traffic away");
+  spdlog::info("this router has CPU again, and takes transit traffic back");
 }
 
 // Nobody waits for a stub's news, so on a shared host it lets other routers' workers go first. Its share of a
@@ -380,11 +393,13 @@ Duration Router::settling_time() const {
 }
 
 void Router::reconfigure(RouterConfig config) {
+  profile_ = own_profile(config).encode();
   if (igp_agent_) {
     igp_agent_->reconfigure(config);
     config.router.ports = igp_->port_settings();
     config.interfaces = igp_->interfaces();
   }
+  sflow_.configure(config);
   path_settings_ = config.paths;
   customers_.reconfigure(config);
   publish(plane_.table());

@@ -53,6 +53,11 @@ Instant DataPlane::all_read_until() const {
   return earliest;
 }
 
+void DataPlane::set_sampler(const std::shared_ptr<PacketSampler>& sampler) {
+  for (auto& tasks : parts_->mail.tasks)
+    tasks.put([sampler](Forwarder& forwarder) { forwarder.set_sampler(sampler); });
+}
+
 void DataPlane::check_link(PortNumber port) {
   for (auto& tasks : parts_->mail.tasks)
     tasks.put([port](Forwarder& forwarder) { forwarder.check_link(port); });
@@ -67,10 +72,14 @@ Duration DataPlane::recent_lateness() const {
   return worst;
 }
 
-Duration DataPlane::overdue(Instant now) const {
+Duration DataPlane::overdue(Instant now, Duration least) const {
   Duration worst{};
-  for (WorkerThread& thread : parts_->threads) worst = std::max(worst, thread.lateness().overdue(now));
+  for (WorkerThread& thread : parts_->threads) worst = std::max(worst, thread.lateness().overdue(now, least));
   return worst;
+}
+
+bool DataPlane::is_throttled() const {
+  return std::ranges::any_of(parts_->threads, &WorkerThread::is_throttled);
 }
 
 DataPlaneCounters DataPlane::counters() const {

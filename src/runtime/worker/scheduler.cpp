@@ -11,6 +11,8 @@ namespace {
 
 // While queues stay full, bundles are sent after this much has been read, full or not.
 constexpr std::size_t kLongestRound = 2 << 20;
+// Customers' TCP keeps about two of an edge's rounds waiting, whatever rule P7 tells it.
+constexpr std::size_t kLongestEdgeRound = 1 << 20;
 // Or after this long: a worker that is short of a core must still answer, or its links seem to have failed.
 constexpr Duration kLongestReading = kAcknowledgementDelay;
 constexpr Duration kLongestUnsent = 400us;
@@ -37,9 +39,12 @@ constexpr Duration kStarvedWait = 2ms;
 constexpr unsigned kReviewsToBeStarved = 3;  // Fewer could be a mishap.
 // Threads that want each core.
 constexpr double kCrowd = 2;
+constexpr double kThrong = 4;
 constexpr double kSwamp = 10;
 
-constexpr Duration kLongestPeriod = 4400us;
+// Those of an edge. A path has two edges and many hubs, and each missed turn costs a packet a whole period,
+// so a worker that mostly passes packets on makes two rounds in each.
+constexpr Duration kLongestPeriod = 6600us;
 // A shorter one saves few rounds.
 constexpr Duration kShortestPeriod = kLongestPeriod / 2;
 // Workers that share one are woken by the same interrupt, and find the caches warm. But they run in no
@@ -144,7 +149,8 @@ std::optional<Input> Scheduler::next_input(Instant now) {
   // A starved hub reads for longer, so that its batches grow too.
   round_.is_out_of_time =
       now >= round_.began + kLongestReading + (may_be_late_ && is_starved() ? pause_ : 0ns);
-  if (round_.is_out_of_time || round_.bytes >= kLongestRound) return std::nullopt;
+  if (round_.is_out_of_time || round_.bytes >= (round_.has_read_tun ? kLongestEdgeRound : kLongestRound))
+    return std::nullopt;
   // One that is not ready saves nothing up.
   const Duration level = served_[next];
   for (Duration& served : served_) served = std::max(served - level, 0ns);
@@ -169,6 +175,7 @@ void Scheduler::note_read(Duration waited, bool has_more, Instant now, std::uint
   input == Input::kTun ? queue.note_unstamped_read(waited, has_more, now)
                        : queue.note_read(waited, has_more, now);
   ready_[raw(input)] = has_more;
+  round_.has_read_tun |= input == Input::kTun;
   if (input < Input::kAccessPort) return;
   // The next round begins with a read, or it could not learn of room.
   const bool is_closed = (round_.refused += refused) > most_refused_;
@@ -191,12 +198,12 @@ void Scheduler::note_overflow() {
 
 Scheduler::Plan Scheduler::end_round(Instant now, const Totals& totals) {
   const std::uint64_t packets = totals.packets - totals_.packets;
-  review_priority(now, 2 * (totals.passed_on - totals_.passed_on) > packets);
+  review_priority(now);
   // A paced link cannot make up for a long pause.
   may_be_late_ = now > totals.last_paced + kMemory;
   span_.bytes += round_.has_data ? round_.bytes : 0;
   ++span_.rounds;
-  if (now >= span_.began + kBetweenReviews) review(now);
+  if (now >= span_.began + kBetweenReviews) review(now, totals);
 
   Plan plan;
   const bool is_awake = may_stay_awake(now);
@@ -225,10 +232,11 @@ bool Scheduler::has_backlog() const { return round_.bytes >= kBacklog || round_.
 
 bool Scheduler::is_starved() const { return pause_ > kLongestPause; }
 
-void Scheduler::review(Instant now) {
+void Scheduler::review(Instant now, const Totals& totals) {
   const bool is_adaptive = settings_.batching == Batching::kAdaptive;
-  const Span span = std::exchange(span_, {now, is_adaptive ? host_.queueing() : CoreQueueing{}});
+  const Span span = std::exchange(span_, {now, is_adaptive ? host_.queueing() : CoreQueueing{}, totals});
   bytes_per_second_ = static_cast<double>(span.bytes) / ((now - span.began) / 1.0s);
+  is_transit_ = 2 * (totals.passed_on - span.totals.passed_on) > totals.packets - span.totals.packets;
   if (!is_adaptive) return;
   // A worker that stays awake has few turns, and most of its rounds did not wait at all.
   const Duration wait =
@@ -247,7 +255,8 @@ void Scheduler::review(Instant now) {
   // The host is not even looked at unless a pause is in question.
   const bool is_in_question = has_queued || period_ > 0ns || now < saw_crowd_ + kMemory;
   const std::optional<double> idle = is_in_question ? look_at_host(now) : std::nullopt;
-  if (!idle) period_ = {};
+  // Until the host has been measured, a throng must do as the sign. Traffic that sets in makes one at once.
+  if (!idle) period_ = period_ > 0ns || (is_restless && threads > kThrong) ? kLongestPeriod : 0ns;
   const bool is_swamped = wait > kStarvedWait && threads > kSwamp;
   foreseen_lateness_ = is_swamped ? std::min(kTurnsOfAHub * (wait - kStarvedWait), kLongestForeseen) : 0ns;
   const Duration longest = longest_pause(is_swamped ? 0 : idle.value_or(1));
@@ -263,7 +272,10 @@ std::optional<double> Scheduler::look_at_host(Instant now) {
   if (*has_quota_) return 0;
   if (now < last_look_ + (idle_share_ ? kBetweenMeasures : kToFirstMeasure)) return idle_share_;
   const CoreTicks before = std::exchange(ticks_, host_.ticks());
-  if (now > std::exchange(last_look_, now) + kOutOfDate) return idle_share_ = std::nullopt;
+  if (now > std::exchange(last_look_, now) + kOutOfDate) {
+    period_ = {};
+    return idle_share_ = std::nullopt;
+  }
   const auto passed = static_cast<double>(std::max<std::int64_t>(ticks_.all - before.all, 1));
   const double idle = std::clamp(static_cast<double>(ticks_.idle - before.idle) / passed, 0.0, 1.0);
   review_cadence(idle, static_cast<double>(ticks_.switches - before.switches) / passed * kTicksPerSecond,
@@ -277,7 +289,7 @@ void Scheduler::review_cadence(double idle_share, double switch_rate, Instant no
     return idle_share < limit.idle_share && switch_rate > limit.switch_rate;
   };
   if (!exceeds(kToKeep)) {
-    period_ = period_ > kShortestPeriod ? period_ / 2 : 0ns;
+    period_ = idle_share_ && period_ > kShortestPeriod ? period_ / 2 : 0ns;
   } else if (exceeds(kToLengthen) && (period_ > 0ns || now < saw_crowd_ + kMemory)) {
     period_ = std::clamp(2 * period_, kShortestPeriod, kLongestPeriod);
   }
@@ -285,15 +297,16 @@ void Scheduler::review_cadence(double idle_share, double switch_rate, Instant no
 
 // A crowded host gives each worker an equal share of a core, and a hub needs more. On a swamped one, a worker
 // that mostly passes packets on goes ahead of those that admit more, which would only wait for it.
-void Scheduler::review_priority(Instant now, bool is_transit) {
-  if (foreseen_lateness_ > 0ns && is_transit) raised_until_ = goes_ahead_until_ = now + kMemory;
+void Scheduler::review_priority(Instant now) {
+  if (foreseen_lateness_ > 0ns && is_transit_) raised_until_ = goes_ahead_until_ = now + kMemory;
   if (has_backlog() && settings_.batching == Batching::kAdaptive) {
     const CoreQueueing total = host_.queueing();
     if (total.waited - span_.queueing.waited > total.ran - span_.queueing.ran) raised_until_ = now + kMemory;
   }
+  // A hub that waits for other routers' control threads seems to be silent, and more is flooded.
+  const int usual = is_transit_ && period_ > 0ns ? 0 : kWorkerNice;
   const int least_steps = now < goes_ahead_until_ ? kStepsForTransit : 0;
-  const int nice =
-      now < raised_until_ ? -std::max(nice_steps_for(bytes_per_second_), least_steps) : kWorkerNice;
+  const int nice = now < raised_until_ ? -std::max(nice_steps_for(bytes_per_second_), least_steps) : usual;
   if (std::exchange(nice_, nice) != nice) host_.set_nice(nice);
 }
 
@@ -326,7 +339,7 @@ Duration Scheduler::pause_after_round(Instant now) const {
   if (round_.has_data && round_.bytes >= settings_.full_round) return {};
   const Duration asked = may_be_late_ ? pause_ : std::min(pause_, kLongestPause);
   const auto pause = std::chrono::duration_cast<Duration>(asked / (1 + full_rounds_in(asked)));
-  Duration period = period_;
+  Duration period = is_transit_ ? period_ / 2 : period_;
   while (full_rounds_in(period) > 1) period /= 2;
   if (period <= pause) return pause;
   const Duration phase = period * place_ / kPlaces;

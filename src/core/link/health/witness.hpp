@@ -26,9 +26,16 @@ class Witness {
   // Something came over the link at that time, to any worker. That closes the case.
   void note_heard(Instant at) {
     if (at <= heard_) return;
+    if (at - heard_ >= kLongSilence && heard_ != Instant{}) [[unlikely]]
+      silence_ = {at, std::min(silence_before(heard_) + (at - heard_), kLongestRepair)};
     heard_ = at;
     missed_ = kNever;
     if (case_ && at >= case_->opened) close(at);
+  }
+  // For how long the neighbour was not heard just before then. What it sent meanwhile is missed only
+  // afterwards.
+  Duration silence_before(Instant time) const {
+    return time < silence_.first + kLongSilence ? silence_.second : 0ns;
   }
 
   // Answers are overdue from `quiet_at` on, which is kNever while that has other explanations. Returns from
@@ -45,12 +52,14 @@ class Witness {
   // Another of the neighbour's neighbours could not pass that inquiry on.
   void note_turned_back(std::uint64_t stamp);
 
-  bool is_turned_back() const { return case_ && case_->is_turned_back; }
   Finding finding(Instant now) const;
   // When to ask either again.
   Instant next_change(Instant quiet_at, Instant now) const;
 
  private:
+  static constexpr Duration kLongSilence = 150ms;  // An idle link is polled more often.
+  static constexpr Duration kLongestRepair = 1s;
+
   static constexpr Duration kMemory = 5s;
 
   struct Case {
@@ -77,6 +86,7 @@ class Witness {
   Instant needed_ = Instant::min();
   Instant in_use_since_{};
   Instant checked_ = Instant::min();
+  std::pair<Instant, Duration> silence_;  // Its end, and its length.
   Instant heard_{};
   Instant last_inquiry_{};
   Instant missed_ = kNever;  // When a report was due that the neighbour named, if nothing has come since.
