@@ -84,9 +84,11 @@ void PrefixRoutes::take_all_again() {
   }
 }
 
-bool PrefixRoutes::is_configured(const IpPrefix& prefix, RouterId owner) const {
+bool PrefixRoutes::may_hold_next_hop(const IpPrefix& prefix, RouterId owner) const {
+  constexpr std::size_t kFew = 1000;
   const auto found = ranks_[0].holdings.find(owner);
-  return found != ranks_[0].holdings.end() && found->second.prefixes.contains(prefix);
+  return found != ranks_[0].holdings.end() && found->second.prefixes.contains(prefix) &&
+         (prefix.length == prefix.address.bits() || found->second.prefixes.size() <= kFew);
 }
 
 bool PrefixRoutes::is_suspect(RouterId router) const {

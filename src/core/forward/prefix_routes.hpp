@@ -46,7 +46,8 @@ class PrefixRoutes {
   bool has_started() const { return has_started_; }
   bool can_reach(RouterId router) const { return reaches(table_.routes_to_owners(), router); }
   bool is_alone() const { return is_alone_; }
-  bool is_configured(const IpPrefix& prefix, RouterId owner) const;
+  // A configured single address may, and a network of an owner that has few.
+  bool may_hold_next_hop(const IpPrefix& prefix, RouterId owner) const;
   bool is_suspect(RouterId router) const;
   // Its prefixes are a last resort, and are all known.
   bool is_drained(RouterId router) const;

@@ -107,7 +107,7 @@ void BorderTable::place(const IpPrefix& prefix, Instant now) {
   } else if (route != nullptr) {
     written = {route->metric + metric_shift_ + quick_returns_.is_raised(prefix), device_,
                gateways_.provide(route->owner, prefix.address.family)};
-    resolves = next_hops_.has(prefix) || routes_.wanted().is_configured(prefix, route->owner);
+    resolves = next_hops_.has(prefix) || routes_.wanted().may_hold_next_hop(prefix, route->owner);
   }
   installed_.set(prefix, written);
   next_hops_.set(prefix, resolves ? written : std::nullopt);
