@@ -3,6 +3,8 @@
 // separator, which is shorter than any real datagram, parts two runs whether it joins the first or not.
 #pragma once
 
+#include <algorithm>
+
 #include "core/wire/datagram.hpp"
 #include "runtime/udp/udp_socket.hpp"
 
@@ -17,13 +19,19 @@ inline std::array<std::uint8_t, kSeparatorSize> separator_beside(ByteView datagr
   return {kWireVersion, datagram[offsetof(DatagramHeader, kind)]};
 }
 
+// A datagram that was cut to this size is none, and must be counted as damaged.
+inline bool is_separator(ByteView bytes) {
+  return bytes.size() == kSeparatorSize && std::ranges::equal(bytes, separator_beside(bytes));
+}
+
 inline bool is_separator(const ReceivedMessage& message) {
-  return message.segment_size == kSeparatorSize && message.bytes[0] == kWireVersion;
+  return message.segment_size == kSeparatorSize && is_separator(message.bytes.first(kSeparatorSize));
 }
 
 inline ByteView without_separator(const ReceivedMessage& message) {
   const std::size_t size = message.bytes.size();
-  const bool ends_in_one = size > message.segment_size && size % message.segment_size == kSeparatorSize;
+  const bool ends_in_one = size > message.segment_size && size % message.segment_size == kSeparatorSize &&
+                           is_separator(message.bytes.last(kSeparatorSize));
   return message.bytes.first(ends_in_one ? size - kSeparatorSize : size);
 }
 
