@@ -83,3 +83,8 @@ But a lab's router stands for a whole machine, which does neither, so the gain w
 - **A crash in a network that has been stable for 3.5 s** makes a pair with no other two paths wait 300 ms. The fourth promise holds through a stall, and nothing tells a stall from a death sooner. No p99 over such crashes can be 80 ms.
 - **Otherwise a crash costs the time to its alarm, and 5 to 20 ms** for the news to reach the sources. The alarm needs a missed answer, an inquiry and its return, and a missed echo: about 15 ms at this cadence.
 - **CPU.** A wake-up of a control thread costs about 100 µs on this host, with a flat profile of which the kernel has 38%. A link's change takes three for each router, and a router's about ten.
+
+## Links that lose
+
+With echoes the saved schedule 7006076 broke recovery again, over a link that loses 40%. Such a link can lose the request or its echo, so a missing echo proves nothing there, and it now carries no requests.
+The schedule holds with that rule. How the requests led to its loss was not traced, so the rule may have mended only its timing.

@@ -371,7 +371,9 @@ bool Adjacency::is_suspect(Instant now) {
   const bool was_suspect = status() == LinkStatus::kSuspect;
   const bool is_in_question =
       standing_.liveness() >= Liveness::kSilent || session_->findings.was_turned_back();
-  session_->echoes.follow(is_in_question && !was_suspect && context_.heeds_accusations, now);
+  // A link that loses may lose the echo, which would prove nothing.
+  session_->echoes.follow(is_in_question && !was_suspect && context_.heeds_accusations && loss_grade() == 0,
+                          now);
   FailureProof proof = session_->findings.proof(standing_.liveness(), misses_echo(now));
   if (proof == FailureProof::kRouterLost && echoes(now)) proof = FailureProof::kNone;
   if (was_suspect && (standing_.liveness() >= Liveness::kSilent || proof != FailureProof::kNone)) return true;
