@@ -13,9 +13,9 @@
 A feature bit says that the owner is a border. A mark on each route would have spared a border's other learnt prefixes the change, but FRR can set neither a route's metric nor its protocol.
 Routers of 0.10.0 do not know the bit, so the conversion adds customers last.
 
-That serves packets to the customer. Those from it need its border's own BGP to withdraw, so two waits were cut there:
+That serves packets to the customer. Those from it need its border's own BGP to withdraw, so two shorter waits were tried there:
 
-- The watcher waits for a successor as long as the keeper holds the device: 0.9 s, where it waited 1.5.
+- The watcher waited 0.9 s for a successor, and not 1.5. On an overloaded host a restart then missed that and changed routes, so **this was undone**. The table was measured with it: add 0.6 s to the second figure of its first two rows.
 - A router that loses its last link with no silence or restart before removes its routes at once. The 0.3 s are for news of a restart, and such a router has none to wait for. A short flap of a border's only link so rewrites its table, as on 0.10.0.
 
 ## Results
@@ -32,7 +32,7 @@ The example of `docs/guide/bgp.md`, with default timers and 200 packets a second
 
 Each range covers BIRD and FRR, and both IP versions, in one or two runs on a busy host. The higher figures for flaps are FRR's. The three changes were not timed apart: the flooded routes act on the first figure, and the two waits on the second.
 
-A crash or a `SIGTERM` with no restart still costs the customer's own packets a second. Neither can be told from the first half of a restart, which must change no route. The packaged unit stops by `SIGINT`.
+A crash or a `SIGTERM` with no restart still costs the customer's own packets 1.5 s. Neither can be told from the first half of a restart, which must change no route. The packaged unit stops by `SIGINT`.
 A border that shares a prefix takes 1.6 s to exit on `SIGTERM`, and not 0.6, since BGP keeps naming it. It forwards meanwhile.
 
 Both borders now own the customer's prefix, so the default source check admits it at either circuit. That had been a known issue.

@@ -1,6 +1,5 @@
 #include "daemon/host/table_installer.hpp"
 
-#include "daemon/process/keeper.hpp"
 #include "runtime/fib/capture_lease.hpp"
 
 namespace plantain {
@@ -10,12 +9,11 @@ void TableInstaller::avoid(std::shared_ptr<const DetourTest> is_detour) {
   thread_.wake();
 }
 
-// A border that stands still withdraws when the others would give it up. One that has ended does so when its
-// device is closed, since no successor can then save its customers' packets.
+// A border withdraws when the others would give it up.
 void TableInstaller::guard(RouterId router, Duration dead) {
-  sentinel_.guard(
-      has_igp_ ? Sentinel::Order{router, false, CaptureLease::kLength}
-               : Sentinel::Order{router, true, dead + SteadyRoutes::kRemovalDelay, Keeper::kOthersLast});
+  sentinel_.guard(has_igp_ ? Sentinel::Order{router, false, CaptureLease::kLength}
+                           : Sentinel::Order{router, true, dead + SteadyRoutes::kRemovalDelay,
+                                             SteadyRoutes::kRemovalDelay});
 }
 
 // Most forwarding tables differ only in their paths, and wake nobody.
