@@ -36,3 +36,5 @@ A crash or a `SIGTERM` with no restart still costs the customer's own packets 1.
 A border that shares a prefix takes 1.6 s to exit on `SIGTERM`, and not 0.6, since BGP keeps naming it. It forwards meanwhile.
 
 Both borders now own the customer's prefix, so the default source check admits it at either circuit. That had been a known issue.
+
+`bench/bgp/run` afterwards, once, on an overloaded host: a cut exit lost 0 packets beside BIRD and 6 beside FRR, and 0 to 7 in five cuts beside 1.45 million routes. Of twelve restarts and stalls one changed routes: a stall that was meant to last 2 s outlasted the watcher's 2.3.
