@@ -88,3 +88,9 @@ But a lab's router stands for a whole machine, which does neither, so the gain w
 
 With echoes the saved schedule 7006076 broke recovery again, over a link that loses 40%. Such a link can lose the request or its echo, so a missing echo proves nothing there, and it now carries no requests.
 The schedule holds with that rule. How the requests led to its loss was not traced, so the rule may have mended only its timing.
+
+## A missed echo is no proof after all
+
+Drawn schedule 7576 has no stall among its events, only a rough host's own lateness. With the proof, that lateness raised a false alarm in a stable network, and 19 packets were downgraded. Without it there is no alarm.
+The proof gave up the rule that the first to speak waits for its own timer, so it is [out](../experiments/unfinished/missed-echo.patch), and an echo only excuses. The runs above had it, and it found a crash about 12 ms sooner.
+It might return for routers of many links, with a grace that follows the echoes' measured delay.

@@ -34,10 +34,10 @@ struct Echoes : testing::Test {
   FakeNetwork net{4, {{0, 1}, {2, 1}, {3, 1}, {0, 2}, {2, 3}}};
 };
 
-TEST_F(Echoes, ARouterThatGivesNoneIsLostBeforeItsLinksAreSilent) {
+TEST_F(Echoes, ARouterThatGivesNoneIsLostOnceItsLinksAreSilent) {
   net[1].paused = true;
-  find(Finding::kTurnedBack);
-  EXPECT_LE(until_suspect(), 8ms);
+  lose_the_hub();
+  EXPECT_LE(until_suspect(), 1ms);
   net.run(200ms);
   EXPECT_EQ(net[0].seen<LinkChanged>().size(), 1);
   EXPECT_TRUE(is_hub_accused());
@@ -73,20 +73,6 @@ TEST_F(Echoes, ARouterWhoseWorkersAreOnTimeLosesOnlyItsSilentLinks) {
   EXPECT_FALSE(is_hub_accused());
 }
 
-TEST_F(Echoes, OneThatCameLateLeavesTheNextSilenceToTheTimers) {
-  net[1].paused = true;
-  find(Finding::kTurnedBack);
-  net.run(2ms);
-  find(Finding::kNone);
-  net.run(10ms);
-  net[1].paused = false;
-  net.run(1s);
-  net[1].paused = true;
-  lose_the_hub();
-  EXPECT_EQ(net[0].status(1), LinkStatus::kUp);
-  EXPECT_LE(until_suspect(), 1ms);
-}
-
 TEST_F(Echoes, ARouterThatHasStalledIsNotAccusedAgain) {
   net.run(2s);
   for (const bool is_first : {true, false}) {
@@ -104,17 +90,16 @@ TEST_F(Echoes, ARouterThatHasStalledIsNotAccusedAgain) {
 TEST_F(Echoes, AStallAmidTheColdStartCostsNoTrust) {
   for (int stall = 0; stall < 2; ++stall) {
     net[1].paused = true;
-    find(Finding::kTurnedBack);
-    EXPECT_LE(until_suspect(), 8ms);
+    lose_the_hub();
+    net.run(50ms);
+    EXPECT_TRUE(is_hub_accused()) << stall;
     net[1].paused = false;
     find(Finding::kNone);
     net.run(20s);
   }
 }
 
-TEST_F(Echoes, NoneIsMissedSoonerThanTheOperatorAllows) {
-  net[0].settings.timers.suspect = 200ms;
-  net.apply_settings(0);
+TEST_F(Echoes, AMissingOneProvesNothingBeforeTheLinkIsSilent) {
   net[1].paused = true;
   find(Finding::kTurnedBack);
   EXPECT_EQ(until_suspect(), 500ms);

@@ -346,12 +346,8 @@ void Adjacency::note_accusation(Instant now) {
 void Adjacency::exchange_echoes(Instant now) {
   Session& session = *session_;
   const bool requests = now >= session.echoes.next_request();
-  if (requests) {
-    const LinkFigures figures = context_.shell.link_figures(settings().number);
-    session.echoes.note_request(1us * figures.gauges(LinkGauge::kRoundTripMicroseconds) + lateness(), now);
-  }
-  const Instant missed_at = session.echoes.missed_at();
-  session.next_echo_turn = std::min(session.echoes.next_request(), missed_at > now ? missed_at : kNever);
+  if (requests) session.echoes.note_request(now);
+  session.next_echo_turn = session.echoes.next_request();
   if (!requests && !session.owes_echo) return;
   Bytes& datagram = begin_datagram(now);
   if (requests) append_echo_request(datagram);
@@ -360,21 +356,15 @@ void Adjacency::exchange_echoes(Instant now) {
   seal_and_send(Channel::kControl, datagram);
 }
 
-// An operator who allows a longer silence than the default allows it to the control thread too.
-bool Adjacency::misses_echo(Instant now) const {
-  return now >= session_->echoes.missed_at() && context_.settings.timers.suspect <= Timers{}.suspect &&
-         (status() == LinkStatus::kSuspect || !context_.trust.has_seen_stalls(now));
-}
-
 // A proof that is not believed is still advertised, so that all go on learning what such proofs are worth.
 bool Adjacency::is_suspect(Instant now) {
   const bool was_suspect = status() == LinkStatus::kSuspect;
   const bool is_in_question =
       standing_.liveness() >= Liveness::kSilent || session_->findings.was_turned_back();
-  // A link that loses may lose the echo, which would prove nothing.
+  // The silence of a link that loses is likelier its own than a late worker's.
   session_->echoes.follow(is_in_question && !was_suspect && context_.heeds_accusations && loss_grade() == 0,
                           now);
-  FailureProof proof = session_->findings.proof(standing_.liveness(), misses_echo(now));
+  FailureProof proof = session_->findings.proof(standing_.liveness());
   if (proof == FailureProof::kRouterLost && echoes(now)) proof = FailureProof::kNone;
   if (was_suspect && (standing_.liveness() >= Liveness::kSilent || proof != FailureProof::kNone)) return true;
   const AdvertLink link{

@@ -197,7 +197,6 @@ class Adjacency {
   void set_status(LinkStatus status, LinkCause cause, Instant now);
 
   void exchange_echoes(Instant now);
-  bool misses_echo(Instant now) const;
   bool is_suspect(Instant now);
   HealthReason reason() const;
   bool is_dead() const;

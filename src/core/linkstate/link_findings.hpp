@@ -33,11 +33,10 @@ class LinkFindings {
     return strongest_ == Finding::kTurnedBack || strongest_ == Finding::kLostByOthers;
   }
 
-  FailureProof proof(Liveness liveness, bool misses_echo) const {
+  FailureProof proof(Liveness liveness) const {
     if (strongest_ == Finding::kCut) return FailureProof::kCut;
-    // Workers are often late to all neighbours at once, so the first to speak waits for an echo or its timer.
-    const bool is_first = misses_echo ? was_turned_back()
-                                      : strongest_ == Finding::kLostByOthers && liveness >= Liveness::kSilent;
+    // A host is often late to all its neighbours at once, so the first to speak waits for its own timer.
+    const bool is_first = strongest_ == Finding::kLostByOthers && liveness >= Liveness::kSilent;
     return is_first || found_ < accused_ + kReviewInterval ? FailureProof::kRouterLost : FailureProof::kNone;
   }
 
