@@ -89,8 +89,9 @@ But a lab's router stands for a whole machine, which does neither, so the gain w
 With echoes the saved schedule 7006076 broke recovery again, over a link that loses 40%. Such a link can lose the request or its echo, so a missing echo proves nothing there, and it now carries no requests.
 The schedule holds with that rule. How the requests led to its loss was not traced, so the rule may have mended only its timing.
 
-## A missed echo is no proof after all
+## Why echoes are out for now
 
-Drawn schedule 7576 has no stall among its events, only a rough host's own lateness. With the proof, that lateness raised a false alarm in a stable network, and 19 packets were downgraded. Without it there is no alarm.
-The proof gave up the rule that the first to speak waits for its own timer, so it is [out](../experiments/unfinished/missed-echo.patch), and an echo only excuses. The runs above had it, and it found a crash about 12 ms sooner.
-It might return for routers of many links, with a grace that follows the echoes' measured delay.
+The gate of 10,000 drawn schedules allows no downgraded packet in a stable network. With echoes, schedule 7576 had 19, after one false alarm of 3.5 ms on a rough host. With a missed echo no longer a proof, that schedule held and 4939 failed in the same way.
+So the proof is not shown to be the cause. Rough hosts wake up to 20 ms late, and a few such wake-ups in a row may make a silence in any build, about once in 10,000 schedules. Neither alarm was traced further.
+The simulator's routers never report a late worker, so there echoes cost datagrams and excuse nothing. That should be mended first. Until then they are [a patch](../experiments/unfinished/echoes.patch), without the proof, which `fc018ddd` has.
+The runs above had echoes, and so had the last run at 4,200 routers. The cadence and the other changes are in the product.

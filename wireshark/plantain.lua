@@ -22,11 +22,10 @@ local link_statuses = { [0] = "down", "syncing", "up", "lossy", "suspect" }
 local report_items = { "Acknowledgement", "Poll", "Poll answer", "Limits", "Duplicates", "Overloaded",
                        "More gaps", "Dropped here", "Grant", [16] = "Inquiry", [17] = "Testimony" }
 local stages = { "offer", "answer", "confirm" }
-local STOPPING, ECHO = 6, 9
+local STOPPING = 6
 local item_types = { [0] = "Padding", [ADVERT] = "Advertisement", [SUMMARY] = "Summary", [RUN] = "Run",
   [PIECE] = "Piece of an advertisement", [LINK_SUMMARY] = "Summary of links",
   [STOPPING] = "The sender is stopping", [7] = "The receiver had drained its port",
-  [8] = "Echo request", [ECHO] = "Echo",
   [128 + SUMMARY] = "Veiled summary", [128 + LINK_SUMMARY] = "Veiled summary of links" }
 local conditions = { [0] = "clean", [64] = "drained", [192] = "suspect", [193] = "suspect, cut",
                      [194] = "suspect, neighbour lost" }
@@ -85,7 +84,6 @@ number("status.acknowledged", 8, "Highest control counter received")
 number("status.acknowledged_bits", 8, "Received before it", nil, base.HEX)
 number("status.digest", 8, "Database digest", nil, base.HEX)
 number("status.stops_within", 2, "Stops within, ms")
-number("echo.late", 1, "A worker is late")
 number("item", 1, "Item", item_types)
 for _, owner in ipairs({ "advert", "summary" }) do
   number(owner .. ".origin", 2, "Origin")
@@ -297,8 +295,6 @@ local function dissect_control(body, tree)
       item:add(branch, "run")
     elseif type_range:uint() == STOPPING then
       item:add(branch, "status.stops_within")
-    elseif type_range:uint() == ECHO then
-      item:add(branch, "echo.late")
     elseif type_range:uint() == PIECE then
       item:add(branch, "advert.origin", "advert.part", "advert.sequence", "advert.hash", "cut.index", "cut.count")
     end

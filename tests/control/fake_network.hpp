@@ -46,7 +46,6 @@ class FakeNetwork {
     Duration time_of_day(Instant at) const override { return at.time_since_epoch() + clock_lead; }
     Duration workers_lateness() const override { return lateness; }
     bool is_throttled() const override { return throttled; }
-    bool is_worker_overdue() const override { return has_overdue_worker; }
     bool has_room_for_prefixes(std::size_t /*bytes*/) override { return has_room; }
 
     void run_links();
@@ -83,7 +82,6 @@ class FakeNetwork {
         true;  // If not, its links stay unproven, as when one of its workers gets no answer.
     Duration lateness{};
     bool throttled = false;
-    bool has_overdue_worker = false;
     bool has_room = true;
   };
 

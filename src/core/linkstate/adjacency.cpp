@@ -156,8 +156,6 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
   const bool asks_for_beat = channel == Channel::kControl && is_bare && message->status.waiting &&
                              message->status.acknowledged == session.neighbor.acknowledged;
   session.owes_control_beat |= asks_for_beat;
-  session.owes_echo |= message->requests_echo;
-  if (message->echo != Echo::kNone) session.echoes.hear_echo(message->echo == Echo::kWorkersLate, now);
   context_.ports_changed |=
       status() == LinkStatus::kLossy && message->status.drained != session.neighbor.drained;
   context_.ports_changed |= message->status.lateness != session.neighbor.lateness;
@@ -342,30 +340,10 @@ void Adjacency::note_accusation(Instant now) {
   if (session_) session_->findings.note_accusation(now);
 }
 
-// Rule L17.
-void Adjacency::exchange_echoes(Instant now) {
-  Session& session = *session_;
-  const bool requests = now >= session.echoes.next_request();
-  if (requests) session.echoes.note_request(now);
-  session.next_echo_turn = session.echoes.next_request();
-  if (!requests && !session.owes_echo) return;
-  Bytes& datagram = begin_datagram(now);
-  if (requests) append_echo_request(datagram);
-  if (std::exchange(session.owes_echo, false))
-    append_echo(datagram, context_.shell.is_worker_overdue() ? Echo::kWorkersLate : Echo::kWorkersOnTime);
-  seal_and_send(Channel::kControl, datagram);
-}
-
 // A proof that is not believed is still advertised, so that all go on learning what such proofs are worth.
 bool Adjacency::is_suspect(Instant now) {
+  const FailureProof proof = session_->findings.proof(standing_.liveness());
   const bool was_suspect = status() == LinkStatus::kSuspect;
-  const bool is_in_question =
-      standing_.liveness() >= Liveness::kSilent || session_->findings.was_turned_back();
-  // The silence of a link that loses is likelier its own than a late worker's.
-  session_->echoes.follow(is_in_question && !was_suspect && context_.heeds_accusations && loss_grade() == 0,
-                          now);
-  FailureProof proof = session_->findings.proof(standing_.liveness());
-  if (proof == FailureProof::kRouterLost && echoes(now)) proof = FailureProof::kNone;
   if (was_suspect && (standing_.liveness() >= Liveness::kSilent || proof != FailureProof::kNone)) return true;
   const AdvertLink link{
       .port = settings().number, .far_end = {neighbor(), settings().neighbor_port}, .proof = proof};
@@ -556,8 +534,7 @@ void Adjacency::update_status(Instant now) {
 
 Instant Adjacency::next_wake() const {
   if (!session_) return kNever;
-  return std::min(
-      {end_of_hesitation(), session_->end_of_gap, session_->agreement.next_wake(), session_->next_echo_turn});
+  return std::min({end_of_hesitation(), session_->end_of_gap, session_->agreement.next_wake()});
 }
 
 Instant Adjacency::end_of_hesitation() const {
@@ -567,8 +544,8 @@ Instant Adjacency::end_of_hesitation() const {
   // Rule L9. A starved worker is slow to take its verdict back.
   const Instant since =
       standing_.silent_since() + std::max(lateness() - session_->lateness_allowed_for, Duration{});
-  return std::clamp(std::max(session_->findings.far_alarm_until(), session_->echoes.excused_until()),
-                    since + context_.hesitation, since + kLongestFalseAlarm);
+  return std::clamp(session_->findings.far_alarm_until(), since + context_.hesitation,
+                    since + kLongestFalseAlarm);
 }
 
 void Adjacency::set_status(LinkStatus next, LinkCause cause, Instant now) {
@@ -589,11 +566,9 @@ void Adjacency::set_status(LinkStatus next, LinkCause cause, Instant now) {
 void Adjacency::send_control(Instant now) {
   if (!session_) return offer(now);
   agree_keys(now);
-  session_->next_echo_turn = kNever;
   if (!can_speak()) return;
   if (session_->flooder.can_send(now)) send_loads(now);
   session_->end_of_gap = session_->flooder.end_of_gap(now);
-  exchange_echoes(now);
   if (session_->status_due || session_->owes_control_beat) {
     seal_and_send(Channel::kControl, begin_datagram(now));
   } else if (session_->owes_acknowledgement) {

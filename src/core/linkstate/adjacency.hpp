@@ -9,7 +9,6 @@
 #include "core/link/base/link_terms.hpp"
 #include "core/linkstate/advert_pieces.hpp"
 #include "core/linkstate/database.hpp"
-#include "core/linkstate/echo_check.hpp"
 #include "core/linkstate/flooder.hpp"
 #include "core/linkstate/handshake.hpp"
 #include "core/linkstate/key_check.hpp"
@@ -38,7 +37,7 @@ struct PortContext {
   bool ports_changed = true;
   bool has_joined = false;
   bool measures_delays = false;
-  bool heeds_accusations = false;           // Every router does, and so answers echo requests too.
+  bool heeds_accusations = false;           // Every router does.
   bool can_route_without_prefixes = false;  // Some router has many (rule S8).
 
   std::uint64_t last_epoch = 0;
@@ -70,7 +69,6 @@ class Adjacency {
   }
   // It stated no lateness when the link was last up.
   bool is_neighbor_prompt() const { return is_neighbor_prompt_; }
-  bool echoes(Instant now) const { return session_ && session_->echoes.is_answered(now); }
   unsigned loss_grade() const { return standing_.loss_grade(); }
   void advise(LinkAdvice advice) { context_.ports_changed |= standing_.advise(advice); }
   bool is_held_down(Instant now) const { return standing_.is_held_down(now); }
@@ -147,11 +145,9 @@ class Adjacency {
     Instant awaited_since{};                        // The next acknowledgement.
     Instant end_of_gap = kNever;
     Instant neighbor_gone_by = kNever;
-    Instant next_echo_turn = kNever;
     AdvertPieces pieces;
     KeyCheck key_check;
     LinkFindings findings;
-    EchoCheck echoes;
     FailureProof proof{};  // With which it became suspect.
     PulseWatch pulses;
     Duration lateness_allowed_for{};  // By the verdict of silence.
@@ -164,7 +160,6 @@ class Adjacency {
     bool owes_acknowledgement = false;
     bool owes_beat = true;
     bool owes_control_beat = false;
-    bool owes_echo = false;
     std::size_t unacknowledged_bytes = 0;
     ReplayWindow loads_received;  // Only datagrams with items, or others would push them out of a status.
   };
@@ -196,7 +191,6 @@ class Adjacency {
   void await_first_answer(Instant now);
   void set_status(LinkStatus status, LinkCause cause, Instant now);
 
-  void exchange_echoes(Instant now);
   bool is_suspect(Instant now);
   HealthReason reason() const;
   bool is_dead() const;

@@ -272,8 +272,7 @@ void LinkState::review_accusations(Instant now) {
     originator_.challenge({settings().id, 0}, database().find({settings().id, 0})->version().sequence);
   bool has_changed = accuser_.drop_answered(now);
   for (const auto& [number, port] : ports_) {
-    const LinkFindings* findings =
-        context_.heeds_accusations && !port->echoes(now) ? port->findings() : nullptr;
+    const LinkFindings* findings = context_.heeds_accusations ? port->findings() : nullptr;
     if (findings == nullptr || findings->is_cut() || context_.neighborhood.link_count(port->neighbor()) <= 2)
       continue;
     // Where routers stall, a hasty word would cost out links that a short stall spares.

@@ -43,8 +43,6 @@ class LinkStateShell {
   virtual Bytes profile() const { return {}; }
   // How late the workers answer for want of CPU (rule L9).
   virtual Duration workers_lateness() const { return {}; }
-  // Whether one of them has missed its turn, and is not back yet (rule L17).
-  virtual bool is_worker_overdue() const { return false; }
   // Whether send() takes Channel::kData (rule F14).
   virtual bool carries_pulses() const { return false; }
   // By the wall clock. A wrong one costs only wake-ups.

@@ -12,9 +12,7 @@ enum class ItemType : std::uint8_t {
   kPiece = 4,
   kLinkSummary = 5,
   kStopping = 6,
-  kHadDrained = 7,
-  kEchoRequest = 8,
-  kEcho = 9
+  kHadDrained = 7
 };
 
 constexpr std::size_t kMostPieces = (kMaxAdvertSize + kPieceSize - 1) / kPieceSize;
@@ -110,13 +108,6 @@ void append_status(Bytes& out, const Status& status) {
   if (status.receiver_had_drained) begin_item(out, ItemType::kHadDrained, 0);
 }
 
-void append_echo_request(Bytes& out) { begin_item(out, ItemType::kEchoRequest, 0); }
-
-void append_echo(Bytes& out, Echo echo) {
-  begin_item(out, ItemType::kEcho, 1);
-  append(out, static_cast<std::uint8_t>(echo == Echo::kWorkersLate));
-}
-
 void append_summary(Bytes& out, const Summary& summary) {
   begin_item(out, summary.range.without_prefixes ? ItemType::kLinkSummary : ItemType::kSummary,
              kSummaryOverhead - kItemOverhead + summary.entries.size() * kSummaryEntrySize);
@@ -172,10 +163,6 @@ std::optional<ControlMessage> decode_control_message(ByteView body) {
     }
     if (type == ItemType::kStopping) message.status.stops_within_ms = ByteReader(item).read<std::uint16_t>();
     message.status.receiver_had_drained |= type == ItemType::kHadDrained;
-    message.requests_echo |= type == ItemType::kEchoRequest;
-    if (type == ItemType::kEcho)
-      message.echo =
-          (ByteReader(item).read<std::uint8_t>() & 1) != 0 ? Echo::kWorkersLate : Echo::kWorkersOnTime;
     last = type;
   }
   if (!reader.ok()) return std::nullopt;

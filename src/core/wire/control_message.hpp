@@ -78,13 +78,8 @@ struct AdvertPiece {
   Bytes content;
 };
 
-// Rule L17. An echo answers a request, and says whether its sender's workers have missed their turn.
-enum class Echo : std::uint8_t { kNone, kWorkersOnTime, kWorkersLate };
-
 struct ControlMessage {
   Status status;
-  bool requests_echo = false;
-  Echo echo{};
   std::vector<Summary> summaries;
   std::vector<Advert> adverts;
   std::vector<AdvertPiece> pieces;
@@ -101,8 +96,6 @@ inline constexpr std::size_t kPieceSize = 400;
 inline constexpr std::size_t kMostPartsInRuns = 256;
 
 void append_status(Bytes& out, const Status& status);
-void append_echo_request(Bytes& out);
-void append_echo(Bytes& out, Echo echo);
 void append_summary(Bytes& out, const Summary& summary);
 void append_advert(Bytes& out, const Advert& advert);
 // The advertisement just appended, or the summary's last entry, holds for this many more parts (rule F10).

@@ -11,7 +11,6 @@
 #include "core/control/control_plane.hpp"
 #include "core/control/stop_watch.hpp"
 #include "core/forward/pair_meter.hpp"
-#include "core/link/base/link_constants.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/host/customer_side.hpp"
 #include "daemon/host/succession.hpp"
@@ -93,7 +92,6 @@ class Router final : private ControlShell {
   Duration workers_lateness() const override { return workers_lateness_; }
   bool is_throttled() const override { return data_.is_throttled(); }
   void note_self_drain(bool is_on) override;
-  bool is_worker_overdue() const override { return data_.overdue(now_, kAcknowledgementDelay) > 0ns; }
 
   void take_turn(const std::function<void()>& on_hangup);
   void watch_workers();

@@ -72,9 +72,9 @@ Duration DataPlane::recent_lateness() const {
   return worst;
 }
 
-Duration DataPlane::overdue(Instant now, Duration least) const {
+Duration DataPlane::overdue(Instant now) const {
   Duration worst{};
-  for (WorkerThread& thread : parts_->threads) worst = std::max(worst, thread.lateness().overdue(now, least));
+  for (WorkerThread& thread : parts_->threads) worst = std::max(worst, thread.lateness().overdue(now));
   return worst;
 }
 

@@ -12,7 +12,6 @@
 #include "runtime/base/io_counters.hpp"
 #include "runtime/base/settings.hpp"
 #include "runtime/udp/underlay.hpp"
-#include "runtime/worker/worker_lateness.hpp"
 
 namespace plantain {
 
@@ -64,7 +63,7 @@ class DataPlane {
 
   // Each is the worst worker's; see WorkerLateness. A rise in the first makes verdict_descriptor() readable.
   Duration recent_lateness() const;
-  Duration overdue(Instant now, Duration least = kUsualOverrun) const;
+  Duration overdue(Instant now) const;
   // Any worker is; see ThrottleWatch.
   bool is_throttled() const;
 

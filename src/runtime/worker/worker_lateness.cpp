@@ -7,6 +7,8 @@ namespace plantain {
 namespace {
 
 constexpr Duration kPeriod = 1s;
+// Shorter ones are common on a busy host, and telling the neighbours of each would take more CPU than it has.
+constexpr Duration kUsualOverrun = 150ms;
 
 }  // namespace
 
@@ -24,9 +26,9 @@ bool WorkerLateness::note_round(Instant now, Duration late, Instant next_round) 
   return true;
 }
 
-Duration WorkerLateness::overdue(Instant now, Duration least) const {
+Duration WorkerLateness::overdue(Instant now) const {
   const Instant due = next_round_.load(std::memory_order_relaxed);
-  return due < now - least ? now - due : Duration{};
+  return due < now - kUsualOverrun ? now - due : Duration{};
 }
 
 }  // namespace plantain

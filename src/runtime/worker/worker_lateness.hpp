@@ -8,9 +8,6 @@
 
 namespace plantain {
 
-// Shorter ones are common on a busy host, and telling the neighbours of each would take more CPU than it has.
-inline constexpr Duration kUsualOverrun = 150ms;
-
 class WorkerLateness {
  public:
   // For the worker, after each round: what it read was answered so `late` for want of CPU. Returns whether
@@ -19,8 +16,8 @@ class WorkerLateness {
 
   // For any thread. The worst of the last second or two.
   Duration recent() const { return recent_.load(std::memory_order_relaxed); }
-  // By how much it has missed its next round, if that is more than `least`.
-  Duration overdue(Instant now, Duration least = kUsualOverrun) const;
+  // By how much it has missed its next round, if that is more than a busy host's usual.
+  Duration overdue(Instant now) const;
 
  private:
   Instant period_began_{};

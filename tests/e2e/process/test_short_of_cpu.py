@@ -63,27 +63,6 @@ def test_a_router_whose_worker_gets_no_core_keeps_its_link(network):
         pass
 
 
-def test_a_hub_whose_worker_is_late_says_so_and_keeps_its_busy_link(network):
-    """Rule L17. The hub's control thread may be late too, so one stall of several must pass."""
-    a, hub, c, d = network.build("ab bc bd ac cd")
-    for router in a, hub, c, d:
-        router.config["timers"] = {}
-    network.start()
-
-    def alarms():
-        return a.counter("control", "times_costed_out")
-
-    def is_stall_excused():
-        time.sleep(3.5)  # For the links to forget the last, which would excuse it too.
-        before = alarms()
-        with worker_held(hub):
-            time.sleep(0.1)
-        return alarms() == before
-
-    with lossless_traffic(a, hub):
-        assert any(is_stall_excused() for _ in range(10))
-
-
 def test_a_hub_that_keeps_stalling_gets_no_link_held_down(network):
     a, hub, c = network.build("ab bc")
     for router in a, hub, c:

@@ -1,4 +1,4 @@
-// Rule L17. The network carries no detours, so the test itself turns an inquiry back.
+// Rules L13 and L16. The network carries no detours, so the test itself turns an inquiry back.
 #include <gtest/gtest.h>
 
 #include "control/fake_network.hpp"
@@ -8,8 +8,8 @@ namespace plantain {
 namespace {
 
 // Router 0 asks, on its first port. Router 1 is the hub of the others.
-struct Echoes : testing::Test {
-  Echoes() {
+struct SilentHub : testing::Test {
+  SilentHub() {
     net.start_all();
     net[0].events.clear();
     for (const std::size_t spoke : {0, 2, 3}) net[spoke].hears_verdicts = false;
@@ -34,7 +34,7 @@ struct Echoes : testing::Test {
   FakeNetwork net{4, {{0, 1}, {2, 1}, {3, 1}, {0, 2}, {2, 3}}};
 };
 
-TEST_F(Echoes, ARouterThatGivesNoneIsLostOnceItsLinksAreSilent) {
+TEST_F(SilentHub, IsAccusedOnceItsLinksAreSilent) {
   net[1].paused = true;
   lose_the_hub();
   EXPECT_LE(until_suspect(), 1ms);
@@ -43,37 +43,7 @@ TEST_F(Echoes, ARouterThatGivesNoneIsLostOnceItsLinksAreSilent) {
   EXPECT_TRUE(is_hub_accused());
 }
 
-TEST_F(Echoes, ALateWorkerCostsNoLinkOut) {
-  net[1].has_overdue_worker = true;
-  lose_the_hub();
-  net.run(200ms);
-  find(Finding::kNone);
-  net.run(200ms);
-  EXPECT_TRUE(net[0].seen<LinkChanged>().empty());
-}
-
-TEST_F(Echoes, AWorkerIsExcusedNoLongerThanAFalseAlarmLasts) {
-  net[1].has_overdue_worker = true;
-  lose_the_hub();
-  EXPECT_EQ(until_suspect(), kLongestFalseAlarm);
-}
-
-TEST_F(Echoes, AnExcuseEndsSoonAfterItsRouterDoes) {
-  net[1].has_overdue_worker = true;
-  lose_the_hub();
-  net.run(50ms);
-  net[1].paused = true;
-  EXPECT_LE(until_suspect(), 32ms);
-}
-
-TEST_F(Echoes, ARouterWhoseWorkersAreOnTimeLosesOnlyItsSilentLinks) {
-  lose_the_hub();
-  EXPECT_LE(until_suspect(), 1ms);
-  net.run(10ms);
-  EXPECT_FALSE(is_hub_accused());
-}
-
-TEST_F(Echoes, ARouterThatHasStalledIsNotAccusedAgain) {
+TEST_F(SilentHub, ThatHasStalledIsNotAccusedAgain) {
   net.run(2s);
   for (const bool is_first : {true, false}) {
     net[1].paused = true;
@@ -87,7 +57,7 @@ TEST_F(Echoes, ARouterThatHasStalledIsNotAccusedAgain) {
   }
 }
 
-TEST_F(Echoes, AStallAmidTheColdStartCostsNoTrust) {
+TEST_F(SilentHub, AStallAmidTheColdStartCostsNoTrust) {
   for (int stall = 0; stall < 2; ++stall) {
     net[1].paused = true;
     lose_the_hub();
@@ -99,7 +69,7 @@ TEST_F(Echoes, AStallAmidTheColdStartCostsNoTrust) {
   }
 }
 
-TEST_F(Echoes, AMissingOneProvesNothingBeforeTheLinkIsSilent) {
+TEST_F(SilentHub, IsNotLeftBeforeItsLinkIsSilent) {
   net[1].paused = true;
   find(Finding::kTurnedBack);
   EXPECT_EQ(until_suspect(), 500ms);
