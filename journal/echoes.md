@@ -95,3 +95,4 @@ The gate of 10,000 drawn schedules allows no downgraded packet in a stable netwo
 So the proof is not shown to be the cause. Rough hosts wake up to 20 ms late, and a few such wake-ups in a row may make a silence in any build, about once in 10,000 schedules. Neither alarm was traced further.
 The simulator's routers never report a late worker, so there echoes cost datagrams and excuse nothing. That should be mended first. Until then they are [a patch](../experiments/unfinished/echoes.patch), without the proof, which `fc018ddd` has.
 The runs above had echoes, and so had the last run at 4,200 routers. The cadence and the other changes are in the product.
+With echoes `SlowHub` recovered from its overload in time, and without them it still loses 1%.
