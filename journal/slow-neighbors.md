@@ -77,3 +77,16 @@ The failure came at will once compilers kept the host's other 16 cores busy: 0.1
 
 With both, and the compilers still running, three of five runs failed where 0.10.0 failed all five, in turns. In those three the hub fell behind in its first second: it states its lateness only after about 400 ms, and meanwhile its neighbours poll it 2,000 to 5,000 times a second.
 On that host it could barely carry the ordinary load at all.
+
+## The first two seconds
+
+With both changes the test passed three runs of CI and failed a fourth. By hand, on a quiet host with two labs at once, it failed one run of eight. Nearly every failure since is in the first seconds of traffic, though the same hub may carry twice the ordinary load later.
+Sending is 38% of its time then, and page faults 6%. A capture shows one reason: a stream's bursts double with each round trip (rule L2), and the hub's round trips are its own backlog. It sent 2 to 12 KB a call for the first half second, and about three times as many calls as later.
+
+| Tried, beside a busy host | Runs that lost packets before the overload | Otherwise |
+| --- | --- | --- |
+| No grant until the wait reaches 500 ms or the socket overflows | 1 of 6, against 1 of 6 | A router that falls a little short is left too late, so it is discarded. |
+| [Bursts grow eightfold](../experiments/unfinished/quicker-burst-trials.patch) until a trial fails | 2 of 7, against 1 of 7. Under `perf`, 3 of 4 against 4 of 4. | The longest early wait had a median of 261 ms against 329. A test of the doubling would need changing. |
+| Idle polls no more often than the stated lateness | One run | The hub sent about 210 reports a second, against 230 to 540. |
+
+None is shown to help, since the host's speed moves more between runs than any of them. The polls of the first 400 ms, before the hub states its lateness, are untouched.
