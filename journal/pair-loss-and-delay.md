@@ -68,5 +68,6 @@ On a 32-core AMD EPYC, three runs of each in turn, with 16 free questions a roun
 | Real transit, which gained one comparison | 1.57 (1.26-2.03) | 1.71 (1.26-1.97) |
 | Corvel's 420 routers at 0.1 Mpps, cores | 13.4 (13.0-13.5) | 13.9 (13.1-14.1) |
 
-In memory the ingress pays 3 to 5 ns, of a real router's 550. The real ingress read 17% lower, but the transit row shows how much that machine varied, so three runs settle nothing there.
+In memory the ingress pays 3 to 5 ns, of a real router's 550. Yet the real ingress read 17% lower, and in nine more runs of each 10% lower: 1.45 (1.15-1.75) against 1.61 (1.28-1.87). One run of each failed the benchmark's own check while the host was starved.
+The ranges overlap, but both series lean the same way, so **the aim of 2% is not shown, and may be missed** at a real ingress. It has not been profiled.
 Corvel's thin traffic is the notes' worst case, and after that run the free questions were halved to 8.
