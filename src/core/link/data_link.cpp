@@ -505,7 +505,7 @@ Instant DataLink::transmit(bool closed_only) {
     rest_.note_busy(*session_->shared, now);
     const std::uint8_t tos = outer_tos(queue.traffic_class) | ecn_for(queue, burst);
     std::size_t bytes = 0;
-    queue.stream.for_each_part(burst, now, [&](ByteView part, std::size_t count) {
+    queue.stream.for_each_part(burst, lateness_ > 0ns, now, [&](ByteView part, std::size_t count) {
       bytes += emit(sealed.take(part.size()), count, burst.segment_size, tos, burst.strand);
     });
     queue.stream.note_odometer(burst, monitor_.rate->note_sent(bytes, queue.traffic_class), overhead());

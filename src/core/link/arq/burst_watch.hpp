@@ -12,8 +12,13 @@ namespace plantain {
 
 class BurstWatch {
  public:
+  // Small sends are what keeps a worker that is short of CPU behind, and its backlog holds up each trial's
+  // answer. So beside one, bursts are trusted until one is lost.
+  void note_late_end(bool is_late) { has_late_end_ = is_late; }
+
   // How many of those that wait go together next.
   std::size_t take(std::size_t waiting, bool is_repair, Instant now) {
+    if (has_late_end_ && !has_failed_ && !is_repair) return waiting;
     if (waiting <= proved_ || is_repair || now < next_trial_) return std::min(waiting, proved_);
     next_trial_ = now + rest_;
     rest_ = std::min(4 * rest_, kLongestRest);
@@ -31,8 +36,10 @@ class BurstWatch {
 
   // As SizeWatch::note_lost(). Returns whether bursts that used to arrive no longer do.
   bool note_lost(std::size_t count, Instant sent, Instant proof, Instant now) {
+    has_failed_ |= count > proved_;
     if (count > proved_ || !losses_.note_lost(count, sent, proof)) return false;
     proved_ = 1;
+    has_failed_ = true;
     gave_up_ = now;
     return true;
   }
@@ -43,6 +50,8 @@ class BurstWatch {
   static constexpr Duration kLongestRest = 60s;
 
   std::size_t proved_ = 1;
+  bool has_late_end_ = false;
+  bool has_failed_ = false;
   SizeWatch losses_;
   Instant gave_up_{};
   Instant next_trial_{};

@@ -153,10 +153,11 @@ OutboundStream::Burst OutboundStream::take_burst(
 }
 
 // What has been lost twice goes alone, in case its company was the cause.
-void OutboundStream::for_each_part(const Burst& burst, Instant now,
+void OutboundStream::for_each_part(const Burst& burst, bool has_late_end, Instant now,
                                    absl::FunctionRef<void(ByteView, std::size_t)> send) {
   for (std::size_t index = 0; index < burst.count && burst.is_repair; ++index)
     buffer_[burst.first + index].was_repaired_in_a_crowd = burst.count >= kCrowd;
+  bursts_.note_late_end(has_late_end);
   for (std::size_t done = 0, count = 0; done < burst.count; done += count) {
     const std::uint64_t first = burst.first + done;
     count = buffer_[first].attempts > 2 ? 1 : bursts_.take(burst.count - done, burst.is_repair, now);

@@ -70,7 +70,8 @@ class OutboundStream {
                    absl::FunctionRef<void(std::uint64_t counter, const KeptDatagram&)> seal);
 
   // Calls send(datagrams, count) for each part of the burst that may leave in one call.
-  void for_each_part(const Burst& burst, Instant now, absl::FunctionRef<void(ByteView, std::size_t)> send);
+  void for_each_part(const Burst& burst, bool has_late_end, Instant now,
+                     absl::FunctionRef<void(ByteView, std::size_t)> send);
 
   // The link's odometer stood at `before`, and counts `overhead` more than each datagram.
   void note_odometer(const Burst& burst, std::uint32_t before, std::size_t overhead);
