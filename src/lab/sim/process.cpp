@@ -117,7 +117,8 @@ void Process::run_data() {
   std::vector<Datagram>& arrived = fabric_.read(router_, Channel::kData);
   const Instant read_on =
       surroundings_.read_data ? surroundings_.read_data(router_, arrived, forwarder_) : kNever;
-  for (const Datagram& datagram : arrived) forwarder_.receive(datagram.bytes);
+  for (const Datagram& datagram : arrived)
+    forwarder_.receive(datagram.bytes, 0, fabric_.now() - datagram.arrival);
   for (Datagram& packet : fabric_.read_customers(router_)) forwarder_.inject(packet.bytes);
   const Instant due = forwarder_.advance();
   const Instant new_ports = ports_due_ > fabric_.now() ? ports_due_ : kNever;

@@ -55,7 +55,8 @@ class InboundStream {
     // The sender needs news of a gap at once, and so does one that repeats what has come.
     const bool is_urgent =
         (!is_next && now >= interleaved_until_) || ++unacknowledged_ >= kMostUnacknowledged;
-    report_due_ = std::min(report_due_, is_urgent ? now : now + kAcknowledgementDelay);
+    // A worker that is back from a stall must not sit on its answer, since it may stall again.
+    report_due_ = std::min(report_due_, is_urgent ? now : arrived + kAcknowledgementDelay);
     if (gap_before(counter) > 0) note_overtaken(counter - 1);
     if (counter > arrivals_.highest()) last_advance_ = now;
     const bool is_overtaken = counter < arrivals_.highest();
