@@ -86,12 +86,40 @@ TEST(Bursts, AreUsedAgainOnALinkThatHasBeenMended) {
   EXPECT_GT(datagrams_in_a_send(pair, 12), 2);
 }
 
-TEST(Bursts, DoubleWithEachThatArrivesAndOutlastRandomLoss) {
+TEST_P(DroppedBursts, FromTheStartCostNoPacketBesideALateEnd) {
+  spoil();
+  pair.ends[0].terms.silence.lateness = 200ms;
+  pair.ends[0].install();
+  offer_batches(pair, 12, 4s);
+  pair.run_for(1s);
+  EXPECT_EQ(pair.delivered_share(), 1);
+}
+
+TEST(Bursts, DoNotWaitForTheAnswersOfALateEnd) {
+  TwoEnds pair;
+  pair.ends[0].terms.silence.lateness = 800ms;
+  pair.ends[0].install();
+  pair.ends[1].paused_until = pair.now + 500ms;
+  EXPECT_GT(datagrams_in_a_send(pair, 12), 4);
+}
+
+TEST(Bursts, DoubleOnceATrialHasFailed) {
   BurstWatch watch;
   Instant now(1h);
+  watch.note_lost(watch.take(64, false, now), now, now + 1ms, now + 5ms);
+  now += 1s;
   for (std::size_t count = 2; count <= 64; count *= 2) {
     ASSERT_EQ(watch.take(64, false, now), count);
-    ASSERT_EQ(watch.take(64, false, now), count / 2);
+    watch.note_accepted(count, now);
+  }
+}
+
+TEST(Bursts, GrowEightfoldWithEachThatArrivesAndOutlastRandomLoss) {
+  BurstWatch watch;
+  Instant now(1h);
+  for (std::size_t count = 8; count <= 64; count *= 8) {
+    ASSERT_EQ(watch.take(64, false, now), count);
+    ASSERT_EQ(watch.take(64, false, now), count / 8);
     watch.note_accepted(count, now);
   }
   for (int round = 0; round < 100; ++round) {

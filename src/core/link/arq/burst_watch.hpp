@@ -22,7 +22,7 @@ class BurstWatch {
     if (waiting <= proved_ || is_repair || now < next_trial_) return std::min(waiting, proved_);
     next_trial_ = now + rest_;
     rest_ = std::min(4 * rest_, kLongestRest);
-    return std::min(waiting, 2 * proved_);
+    return std::min(waiting, (has_failed_ ? kWaryGrowth : kFirstGrowth) * proved_);
   }
 
   void note_accepted(std::size_t count, Instant sent) {
@@ -48,6 +48,9 @@ class BurstWatch {
   // Between trials, of which each that fails costs a repair.
   static constexpr Duration kFirstRest = 50ms;
   static constexpr Duration kLongestRest = 60s;
+  // Two trials reach the largest burst. Once one has failed, smaller steps find what passes.
+  static constexpr std::size_t kFirstGrowth = 8;
+  static constexpr std::size_t kWaryGrowth = 2;
 
   std::size_t proved_ = 1;
   bool has_late_end_ = false;
