@@ -597,9 +597,7 @@ Instant DataLink::poll_if_idle() {
   const Instant now = context_.now;
   if (monitor_.is_quiet(now)) return kNever;
   const Duration gap = std::max(monitor_.loss().idle_poll_gap(), budget_.shortest_idle_gap());
-  // Beside a late end the answers are always old. Data asks for one too, and costs it no report of its own.
-  const Instant last_asked = std::max(last_idle_poll_, lateness_ > 0ns ? queues_.last_sent() : Instant{});
-  const Instant due = std::max(monitor_.last_answer() - monitor_.silence.round_trip(), last_asked) + gap;
+  const Instant due = std::max(monitor_.last_answer() - monitor_.silence.round_trip(), last_idle_poll_) + gap;
   if (now < due - (lanes_[0]->report_due() <= now ? gap / 2 : gap / 8)) return due;
   last_idle_poll_ = now;
   poll(queues_.of(TrafficClass::kDefault));
