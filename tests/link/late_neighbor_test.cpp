@@ -37,6 +37,15 @@ TEST_F(LateNeighbor, GetsRunsOfPacketsThatWaitAnEighthOfItsLateness) {
   EXPECT_GT(sends_in_a_second(3), usual * 3 / 4);
 }
 
+TEST_F(LateNeighbor, IsNotPolledWhileDataAwaitsItsAnswer) {
+  state(800ms);
+  pair.ends[1].paused_until = pair.now + 600ms;
+  pair.offer(3, 100ms);
+  const std::size_t before = sender.count(LinkEvent::kReportsSent);
+  pair.offer(3, 500ms);
+  EXPECT_EQ(sender.count(LinkEvent::kReportsSent), before);
+}
+
 TEST_F(LateNeighbor, GetsVoiceAtOnce) {
   const std::uint8_t voice = outer_tos(TrafficClass::kExpedited);
   state(kLateness);

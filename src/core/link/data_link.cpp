@@ -597,7 +597,11 @@ Instant DataLink::poll_if_idle() {
   const Instant now = context_.now;
   if (monitor_.is_quiet(now)) return kNever;
   const Duration gap = std::max(monitor_.loss().idle_poll_gap(), budget_.shortest_idle_gap());
-  const Instant due = std::max(monitor_.last_answer() - monitor_.silence.round_trip(), last_idle_poll_) + gap;
+  // Beside a late end the answers are always old. Data asks for one too, and costs it no report of its own.
+  // But a worker whose socket may drop answers needs more of them.
+  const bool relies_on_data = lateness_ > 0ns && now >= context_.overloaded_until;
+  const Instant last_asked = std::max(last_idle_poll_, relies_on_data ? queues_.last_sent() : Instant{});
+  const Instant due = std::max(monitor_.last_answer() - monitor_.silence.round_trip(), last_asked) + gap;
   if (now < due - (lanes_[0]->report_due() <= now ? gap / 2 : gap / 8)) return due;
   last_idle_poll_ = now;
   poll(queues_.of(TrafficClass::kDefault));

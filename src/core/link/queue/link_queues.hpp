@@ -47,6 +47,7 @@ class LinkQueues {
 
   void set_capacity(double capacity) { capacity_ = capacity; }
   void set_neighbor_lateness(Duration lateness);
+  Instant last_sent() const { return last_sent_; }
   bool is_neighbor_late() const { return between_sendings_ > 0ns; }
   void limit_datagram_size(std::size_t size);
   // Once every kReviewInterval. `rate` is the most that the link is taken to carry, whatever its pace.
