@@ -35,6 +35,21 @@ TEST(BusyHosts, ANeighborThatRunsInTurnsIsNoFullLink) {
   }
 }
 
+// The link is too long for a poll to fetch the answer in time.
+TEST(BusyHosts, AWorkerAnswersBetweenTwoStalls) {
+  TwoEnds pair;
+  pair.set_both({.delay = 10ms});
+  TwoEnds::End& neighbor = pair.ends[1];
+  neighbor.sees_waits = true;
+  pair.offer(5, 1s);
+  for (int stall = 0; stall < 2; ++stall) {
+    neighbor.paused_until = pair.now + 17ms;
+    pair.offer(5, 17500us);
+  }
+  pair.offer(5, 100ms);
+  EXPECT_FALSE(pair.was_ever_costed_out());
+}
+
 TEST(BusyHosts, WhatIsOvertakenIsNotLost) {
   for (const double mbps : {0.0, 0.5, 5.0, 100.0}) {
     for (const Duration delay : {0ms, 10ms}) {

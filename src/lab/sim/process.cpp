@@ -12,6 +12,8 @@ namespace plantain::sim {
 namespace {
 
 constexpr Duration kLateJob = 300ms;
+// So short a wait in a socket counts as none (journal/overdue-answers.md).
+constexpr Duration kIdleHostsWake = 20us;
 // A little later, it would not fit in nanoseconds.
 constexpr std::chrono::microseconds kLatestTimeOfDay = 9'000'000'000s;
 
@@ -117,8 +119,10 @@ void Process::run_data() {
   std::vector<Datagram>& arrived = fabric_.read(router_, Channel::kData);
   const Instant read_on =
       surroundings_.read_data ? surroundings_.read_data(router_, arrived, forwarder_) : kNever;
-  for (const Datagram& datagram : arrived)
-    forwarder_.receive(datagram.bytes, 0, fabric_.now() - datagram.arrival);
+  for (const Datagram& datagram : arrived) {
+    const Duration waited = fabric_.now() - datagram.arrival;
+    forwarder_.receive(datagram.bytes, 0, waited > kIdleHostsWake ? waited : 0ns);
+  }
   for (Datagram& packet : fabric_.read_customers(router_)) forwarder_.inject(packet.bytes);
   const Instant due = forwarder_.advance();
   const Instant new_ports = ports_due_ > fabric_.now() ? ports_due_ : kNever;
