@@ -37,17 +37,19 @@ TEST(BusyHosts, ANeighborThatRunsInTurnsIsNoFullLink) {
 
 // The link is too long for a poll to fetch the answer in time.
 TEST(BusyHosts, AWorkerAnswersBetweenTwoStalls) {
-  TwoEnds pair;
-  pair.set_both({.delay = 10ms});
-  TwoEnds::End& neighbor = pair.ends[1];
-  neighbor.sees_waits = true;
-  pair.offer(5, 1s);
-  for (int stall = 0; stall < 2; ++stall) {
-    neighbor.paused_until = pair.now + 17ms;
-    pair.offer(5, 17500us);
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    TwoEnds pair(seed);
+    pair.set_both({.delay = 10ms});
+    TwoEnds::End& neighbor = pair.ends[1];
+    neighbor.sees_waits = true;
+    pair.offer(5, 1s);
+    for (int stall = 0; stall < 2; ++stall) {
+      neighbor.paused_until = pair.now + 17ms;
+      pair.offer(5, 17500us);
+    }
+    pair.offer(5, 100ms);
+    EXPECT_FALSE(pair.was_ever_costed_out()) << "seed " << seed;
   }
-  pair.offer(5, 100ms);
-  EXPECT_FALSE(pair.was_ever_costed_out());
 }
 
 TEST(BusyHosts, WhatIsOvertakenIsNotLost) {
