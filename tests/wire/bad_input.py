@@ -8,7 +8,8 @@ from collections import namedtuple
 from contextlib import suppress
 from itertools import count
 
-from decode import DATA, LANES, MEDDLED_TTL, PREFIX, PROBE, RECORD_HEADER, REPORT, VERSION, Decoder, nonce_of
+from decode import (DATA, LANES, MEDDLED_TTL, PREFIX, PROBE, RECORD_HEADER, REPORT, SEPARATOR, VERSION,
+                    Decoder, nonce_of)
 from path_ids import make_path_id, trail_bytes
 
 PAUSE_S = 0.005
@@ -27,8 +28,8 @@ def own_socket(network, place, kind):
 
 
 def local_datagrams(network, place, clock, until):
-    """(the receiving router, the UDP header and payload) of what this host's routers send each other.
-    A slow reader misses some."""
+    """(the receiving router, the UDP header and payload) of what this host's routers send each other, but
+    for separators. A slow reader misses some."""
     routers = {network.listen[router][1] + channel: router
                for router in network.routers_on(place) for channel in range(3)}
     (raw, host), ip = own_socket(network, place, socket.SOCK_RAW), IP_OPTIONS[network.ip_version]
@@ -41,7 +42,7 @@ def local_datagrams(network, place, clock, until):
                 udp, [(_, _, ttl)], _, sender = raw.recvmsg(65535, socket.CMSG_SPACE(4))
                 udp = udp[20:] if network.ip_version == 4 else udp
                 router, ttl = routers.get(int.from_bytes(udp[2:4])), int.from_bytes(ttl, sys.byteorder)
-                if router and sender[0] == host and ttl != MEDDLED_TTL and len(udp) <= 1480:
+                if router and sender[0] == host and ttl != MEDDLED_TTL and 8 + SEPARATOR < len(udp) <= 1480:
                     yield router, udp[:6] + bytes(2) + udp[8:]  # loopback leaves the checksum unfinished
 
 

@@ -17,10 +17,11 @@ from witness import LAYOUT, WITNESS_PORT, Witness
 
 VERSION, ADVERT, VEILED = 2, 1, 128
 HELLO, CONTROL, BEAT, REPORT, DATA, LANES = 1, 2, 3, 32, 64, 16
-IP_PACKET, PROBE, ANSWER, DETOURED_REPORT = range(4)
+IP_PACKET, PROBE, ANSWER, DETOURED_REPORT, PAIR_NOTE = range(5)
 ENVELOPE, TAG, STATUS, DIGEST_AT, PREFIX, RECORD_HEADER = 16, 16, 26, 18, 14, 14
 RECORD_FIELDS, COMPLETED, WAITED_AT = struct.Struct("<HBBHHBBHB"), 4, 13
 IP_AND_UDP = {4: struct.Struct("!8xB3x4s4sHH4x"), 6: struct.Struct("!7xB16s16sHH4x")}  # by IP version
+SEPARATOR = 24  # its size
 BALLAST_ID = bytes.fromhex("ba11")  # see ballast.py
 LINK_PARTS, LOSSY, SUSPECT = 3, 128, 192
 DETOUR_FLAG, DETOUR_HEAD = 32, 11
@@ -133,6 +134,11 @@ def identify_probe(token, trail):
     return -int.from_bytes(token + trail[:2])
 
 
+def identify_note(note, trail, egress):
+    """Its writer's clock is in it, so no two are alike."""
+    return xxhash.xxh64_intdigest(note + trail[:2], seed=egress)
+
+
 def blake2b(secret, message):
     return hashlib.blake2b(message, key=secret, digest_size=16).digest()
 
@@ -206,6 +212,9 @@ class Decoder:
         self.counts["datagrams"] += own
         if version != VERSION:
             self._flaw("wrong version", True)
+        if len(datagram) == SEPARATOR:
+            self.counts["separators"] += own
+            return self._flaw("separator with content", any(datagram[2:]))
         if kind == HELLO:
             return self._hello(far, self.network.secrets[key_id], datagram)
         direction = self.direction_of(far, datagram)
@@ -359,7 +368,14 @@ class Decoder:
                 self.observations.append(Answer(time, direction.end, identify_probe(payload[:4], payload[8:]),
                                                 payload[5], payload[8:]))
             return
-        packet = identify(payload)[0] if kind == IP_PACKET else identify_probe(payload[:4], trail)
+        if kind == IP_PACKET:
+            packet = identify(payload)[0]
+        elif kind == PROBE:
+            packet = identify_probe(payload[:4], trail)
+        elif kind == PAIR_NOTE:
+            packet = identify_note(payload, trail, egress)
+        else:
+            return self._flaw("record of an unknown kind", True)
         path_id = record[RECORD_HEADER:RECORD_HEADER + id_size]
         self.observations.append(Hop(time, direction.end, direction.far[0], packet, kind,
                                      direction.stream(datagram_kind), *counters, overtaken, mark, egress,

@@ -1,8 +1,8 @@
 """Shows that the decoder tells a repair from a reused nonce: a true capture gets one more datagram."""
 import pickle
 
-from decode import (DATA, ENVELOPE, HELLO, MEDDLED_TTL, REPORT, TAG, Decoder, nonce_of, split_burst,
-                    udp_packets)
+from decode import (DATA, ENVELOPE, HELLO, MEDDLED_TTL, REPORT, SEPARATOR, TAG, Decoder, nonce_of,
+                    split_burst, udp_packets)
 
 # What becomes of the key id and the body.
 FORGERIES = {
@@ -20,7 +20,7 @@ def datagrams(folder, network):
     routers = {(host, port + channel): router for router, (host, port) in network.listen.items()
                for channel in range(3)}
     for _, ttl, _, destination, payload in udp_packets(folder / "wire.pcap"):
-        if destination in routers and ttl != MEDDLED_TTL:
+        if destination in routers and ttl != MEDDLED_TTL and len(payload) != SEPARATOR:
             yield from (((routers[destination], each[3]), each) for each in split_burst(payload))
 
 
