@@ -14,6 +14,9 @@ FLOWS_TO_SPREAD = 64
 BEFORE_FORGETTING_S = 4  # by then the paths are final, and dropping a spare must move no flow
 LONGEST_HOLD_S = 3  # of a link that has flapped (rule L4)
 LONGEST_WAIT_S = 15  # of a packet, in a paused router
+# A router that is told to stop may forward for 1.6 s more (rule R7). Those behind it are then awaited for 1 s
+# (R15, T10), and get half a second more here: less than the 2 s that a change has.
+AWAITED_AFTER_STOP_S = 1.6 + 1 + 0.5
 PLANNED = ("cost", "keys", "drain", "undrain", "bad_file", "add_prefixes", "own", "stop", "restart")
 
 
@@ -22,6 +25,19 @@ def mended_but_graded(timeline, grades, time):
     since = time - LONGEST_HOLD_S
     return {end for end in {grade.end for grade in grades if since < grade.time < time}
             if any(end not in state.working for state in timeline.states_between(since, time))}
+
+
+def awaited_owners(timeline, state, sent):
+    """Those that only a recent stop has cut off. Their prefix does not yet yield to a shorter one."""
+    def owners_in(state):
+        return {owner for owner in state.egresses(sent.router, -sent.destination)
+                if (-sent.destination, owner) in state.services}
+
+    stopping = {router for event, router in timeline.process_ends
+                if event["do"] == "stop" and 0 < sent.time - event["until"] < AWAITED_AFTER_STOP_S}
+    if not stopping & state.stopped or owners_in(state):
+        return set()
+    return owners_in(replace(state, stopped=state.stopped - stopping))
 
 
 def had_just_lost_a_link(timeline, router, start, end):
@@ -132,6 +148,8 @@ class PacketJudge(Judge):
         allowed = due or self.timeline.possible_egresses(service)
         chosen = [*(hop.egress for hop in journey.sightings),
                   *(seen.router for seen in journey.deliveries)]
+        if not chosen and due and (awaited := awaited_owners(self.timeline, state, sent)):
+            return min(awaited)
         return chosen[0] if chosen and chosen[0] in allowed else min(allowed)
 
     def _was_sent(self, journey, seen, ingress):

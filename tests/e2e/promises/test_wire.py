@@ -18,9 +18,11 @@ from by_hand import design  # noqa: E402
 from decode import FLOODED, Advert, Alarm, Decoder, Direction, Graded, Repair, Silence  # noqa: E402
 from decode import on_steady_clock  # noqa: E402
 from judge_control import ControlJudge  # noqa: E402
-from judge_packets import mended_but_graded, was_taken_back_unsent  # noqa: E402
+from judge_packets import awaited_owners, mended_but_graded, was_taken_back_unsent  # noqa: E402
 from merge import gaps_told, played_events, troubles, unplanned_stalls  # noqa: E402
 from obstacle import Obstacle  # noqa: E402
+from restarts import AT_THE_END, MOVING, SHARED, Restarts  # noqa: E402
+from truth import COVER, Timeline  # noqa: E402
 from witness import LAYOUT, WITNESS_PORT, Witness  # noqa: E402
 
 pytestmark = [pytest.mark.root, pytest.mark.big]  # seven networks, recorded once for all these tests
@@ -75,7 +77,12 @@ def test_both_checkers_agree_on_one_run(runs):
 def test_both_checkers_see_loops_without_the_trail_rule(runs):
     wire, lab = reports(runs["looping_lab"])
     assert runs["looping_lab"].code == 1
-    assert broken(wire) == broken(lab) == {"no_revisit"}
+    assert broken(wire) - {"recovery"} == broken(lab) - {"recovery"} == {"no_revisit"}
+    # Such routers also loop at a false alarm. Only what those loops cost may break recovery.
+    dropped = Counter({reason: count["stable"] for reason, count in lab["drops"].items()})
+    looped = (dropped["trail"] + dropped["hop_limit"]) * bool(lab["false_cost_outs"])
+    assert "recovery" not in broken(lab) or dropped.total() == looped > 0
+    assert "recovery" not in broken(wire) or wire["packets"]["due but lost"] <= looped
 
 
 def test_packets_are_downgraded_for_every_reason(runs):
@@ -265,6 +272,21 @@ def test_a_lost_host_and_outside_faults_hide_nothing(runs, check):
 def test_a_packet_for_a_prefix_that_has_moved_must_go_to_its_nearest_owner(runs):
     patient = doctoring.Patient.of_one_host(runs["restarts"].folder)
     assert patient.judged()["recovery"].violations == 0 < patient.violations("recovery", doctoring.UNMOVED)
+
+
+@pytest.mark.parametrize("kind, seconds, prefix, is_awaited", [
+    ("stop", 2.7, AT_THE_END, True), ("stop", 3.2, AT_THE_END, False), ("crash", 2.1, AT_THE_END, False),
+    ("stop", 2.7, SHARED, False), ("stop", 2.7, MOVING, False)])
+def test_a_shorter_prefix_waits_only_for_an_owner_that_a_recent_stop_cut_off(kind, seconds, prefix,
+                                                                             is_awaited):
+    """Router 30 lies behind router 24."""
+    owners = [(COVER, "r5"), (AT_THE_END, "r30"), (SHARED, "r30"), (SHARED, "r6")]
+    events = [*({"do": "own", "service": service, "router": owner} for service, owner in owners),
+              {"do": kind, "router": "r24"}]
+    network = design(Restarts(1, 30, 0.5), ["127.0.0.1"], b"", False)
+    timeline = Timeline(network, [event | {"at": 1, "until": 1} for event in events], 10, {}, 0)
+    sent = SimpleNamespace(time=1 + seconds, router=3, destination=-prefix)
+    assert awaited_owners(timeline, timeline.states[-1], sent) == ({30} if is_awaited else set())
 
 
 def test_the_pairs_behind_an_obstacle_are_those_that_paths_obstacles_finds():
