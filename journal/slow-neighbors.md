@@ -86,7 +86,28 @@ Sending is 38% of its time then, and page faults 6%. A capture shows one reason:
 | Tried, beside a busy host | Runs that lost packets before the overload | Otherwise |
 | --- | --- | --- |
 | No grant until the wait reaches 500 ms or the socket overflows | 1 of 6, against 1 of 6 | A router that falls a little short is left too late, so it is discarded. |
-| [Bursts grow eightfold](../experiments/unfinished/quicker-burst-trials.patch) until a trial fails | 2 of 7, against 1 of 7. Under `perf`, 3 of 4 against 4 of 4. | The longest early wait had a median of 261 ms against 329. A test of the doubling would need changing. |
+| Bursts grow eightfold until a trial fails | 2 of 7, against 1 of 7. Under `perf`, 3 of 4 against 4 of 4. | The longest early wait had a median of 261 ms against 329. A test of the doubling would need changing. |
 | Idle polls no more often than the stated lateness | One run | The hub sent about 210 reports a second, against 230 to 540. |
 
 None is shown to help, since the host's speed moves more between runs than any of them. The polls of the first 400 ms, before the hub states its lateness, are untouched.
+
+## A slow host at will
+
+Waiting for the host to be slow had hidden every gain. So a preloaded library made the hub's worker alone slower: at each system call it spun until it had used 1.4 or 1.5 times its CPU, and 15 or 18 µs more for each send, which stands for waking an idle virtual core.
+The hub then carried 4,100 to 10,100 packets a second while overloaded, as in the failed runs of CI, and the test failed nearly every time, in the same first seconds. Builds took turns, on four cores of a busy host.
+
+| Step, with those before it | Passed at 1.4 and 15 µs | At 1.5 and 18 µs | Packets lost before the overload, at 1.5 |
+| --- | --- | --- | --- |
+| Before | 0 of 4 | 0 of 5 | 2,730 to 5,264 |
+| Beside a late end, bursts go whole until one is lost | 4 of 4 | | |
+| Data stands in for idle polls there | 4 of 4 | 3 of 6 | 0 to 3,224 |
+| Bursts grow eightfold until a trial fails | | 6 of 6 | 0 to 43 |
+| The same, with the polls as before | | 5 of 10 | 0 to 1,007 |
+| **Polls as before only from a worker whose socket may drop answers** | | 4 of 5 | 0, and once 2,703 |
+
+The first step breaks the circle: small sends keep the hub behind, and its backlog holds up the answer that would allow larger ones. The third shortens the 300 ms before it states its lateness.
+Fewer polls everywhere delivered less when both ends are overloaded in virtual time, 16.8% against 17.7% over 80 seeds, so such a worker keeps them.
+The price is on an underlay that drops segmented sends: the first failed trial costs eight repairs and not two, and beside a late end all that leaves in one round trip.
+
+At 2.3 times the CPU the ordinary load is all that the hub can carry, and no build passes. Its cost is then nearly all copies and tags, 3.6 µs a packet with cold caches.
+We guessed that the hypervisor's page faults stall the worker in its first seconds. Nine profiles showed one gap of over 1 ms in it, so that is not the cause.
