@@ -35,10 +35,12 @@ class LinkOnTrial : public ::testing::Test {
       departures += is_out() ? 1 : 0;
       map.set_cost(Triangle::kDirect, is_out() ? kDearerCost : 10);
       trial.note_new_costs({}, false, now_);
+      if (is_out()) onward.teller.note_departure(Triangle::kDirect, now_);
     }
     return out * 100.0ms / time;
   }
   bool is_out() const { return trial.advice().remedy != Remedy::kNone; }
+  Instant now() const { return now_; }
 
   Triangle map;
   FluidLink direct{.rate = 10};
@@ -98,10 +100,30 @@ TEST_F(LinkOnTrial, IsNotUndoneForALossInTheOtherDirection) {
 
 TEST_F(LinkOnTrial, IsNotUndoneForTrafficThatGrowsToFillItsHeir) {
   traffic = 1.5;
+  run(5s);
   direct.rate = 1;
   growth = 8;
   run(1s);
   EXPECT_EQ(run(20s), 1);
+}
+
+TEST_F(LinkOnTrial, IsNotUndoneForTrafficThatFillsItsHeirForAWhileBeforeItLoses) {
+  traffic = 1.5;
+  run(5s);
+  direct.rate = 1;
+  growth = (onward.rate - 0.01) / traffic;
+  while (!is_out()) run(100ms);
+  run(800ms);
+  growth = (onward.rate + 1) / traffic;
+  EXPECT_EQ(run(20s), 1);
+}
+
+TEST_F(LinkOnTrial, IsUndoneIfItsHeirWasFilledByALinkThatLeftBeforeIt) {
+  onward.teller.note_departure(Triangle::kOnwardBack, now());
+  others = 9.5;
+  direct.rate = 3;
+  EXPECT_LT(run(10s), 0.1);
+  EXPECT_EQ(departures, 1);
 }
 
 TEST_F(LinkOnTrial, ReturnsForASurgeOnItsHeirThatLasts) {

@@ -25,7 +25,9 @@ void LossTeller::note(const LinkMeter& meter, bool may_leave, double wanted, Ins
   if (wanted > 0 || !is_over) wanted_until_ = now + kMemory;
   if (!is_over) {
     const bool begins = !was_losing;
-    if (begins) load_before_ = loads_.front();
+    // TCP that has come from another link fills the queue for a while before it loses anything.
+    const double earlier_load = now < departure_.at + kTimeOfATrial ? departure_.load_before : loads_.front();
+    if (begins) load_before_ = std::min(loads_.front(), earlier_load);
     // The end of its traffic is no measure of the link.
     if (begins || (meter.log.covers(1) && meter.log.offered_rate(1) > present.delivered &&
                    present.lost > when_full_.lost / 2))
@@ -77,6 +79,12 @@ bool LossTeller::is_outdated_by(const Overrun& fact, const LossGauge& gauge, Ins
 
 void LossTeller::note_probe_passed() {
   if (!told_ || told_->is_over) forget();
+}
+
+// A link that goes on to become a last resort has moved its traffic already.
+void LossTeller::note_departure(Address link, Instant now) {
+  const bool is_same = link == departure_.link && now < departure_.at + kTimeOfATrial;
+  departure_ = {link, now, is_same ? departure_.load_before : loads_.front()};
 }
 
 void LossTeller::forget() {

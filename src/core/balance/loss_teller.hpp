@@ -16,6 +16,8 @@ class LossTeller {
   // After each reading. `wanted` is the most that a faulty link that loses delivers, anywhere.
   void note(const LinkMeter& meter, bool may_leave, double wanted, Instant now);
   void note_probe_passed();
+  // Some link has been costed out. Both its directions must have the same name.
+  void note_departure(Address link, Instant now);
 
   // It changes only when it is clearly out of date, and names no port.
   const std::optional<Overrun>& told() const { return told_; }
@@ -23,6 +25,12 @@ class LossTeller {
   const ProbeOrder& probe() const { return probe_; }
 
  private:
+  struct Departure {
+    Address link;
+    Instant at{-1h};
+    double load_before = 0;  // Of this link.
+  };
+
   bool is_outdated_by(const Overrun& fact, const LossGauge& gauge, Instant now) const;
   void forget();
 
@@ -33,6 +41,7 @@ class LossTeller {
   Carriage when_full_;
   double load_before_ = 0;
   std::array<double, 4> loads_{};  // Of the last readings.
+  Departure departure_;            // The last.
   Instant last_loss_{};
   Instant wanted_until_{};
   Instant trial_until_{};

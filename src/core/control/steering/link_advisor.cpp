@@ -91,7 +91,10 @@ void LinkAdvisor::hear(RouterId origin, const OverrunReport& report, Instant now
 void LinkAdvisor::note_new_costs(const Graph& graph, std::span<const EdgeIndex> repriced, Instant now) {
   std::vector<Address> left;
   for (const EdgeIndex edge : repriced) {
-    if (is_costed_out(graph.costs[edge])) left.push_back(graph.shape->near_end(edge));
+    if (!is_costed_out(graph.costs[edge])) continue;
+    left.push_back(graph.shape->near_end(edge));
+    const Address link = std::min(left.back(), graph.shape->near_end(graph.shape->edges()[edge].reverse));
+    for (auto& [number, port] : ports_) port.teller.note_departure(link, now);
   }
   for (auto& [number, port] : ports_) {
     const auto is_of_another = [&, far_end = port.far_end](EdgeIndex edge) {
