@@ -234,6 +234,21 @@ TEST(RateProbe, MeetsTheLimitOfAClass) {
   EXPECT_GT(passes(pair), 0);
 }
 
+TEST(RateProbe, MeetsTheLimitOfAClassWhosePaceHasBeenLifted) {
+  TwoEnds pair;
+  pair.ends[0].fibre.class_mbps[raw(TrafficClass::kLowerEffort)] = 2;
+  settle(pair);
+  play(pair, {{12}, {.mbps = 4, .tos = outer_tos(TrafficClass::kLowerEffort)}}, 4s);
+  play(pair, {}, 1s);
+  SharedRates(*pair.ends[0].terms.session)->lift_pace();
+  order(pair, {3e6 / 8, 0, kOrder.length, true});
+  pair.run_for(20s);
+  EXPECT_EQ(passes(pair), 0);
+  pair.ends[0].fibre.class_mbps = {};
+  pair.run_for(2200ms);
+  EXPECT_GT(passes(pair), 0);
+}
+
 TEST(RateProbe, AComparisonPassesOnlyIfTheLimitIsTheClassesOwn) {
   for (const bool is_own : {true, false}) {
     TwoEnds pair;

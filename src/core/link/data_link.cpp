@@ -634,8 +634,9 @@ void DataLink::send_specimen(ClassQueue& queue) {
 void DataLink::order_probe(ProbeOrder order) {
   ordered_probe_ = order;
   const TrafficClass before = class_of_probes();
-  // The class's pace ends some time after its traffic has left.
+  // The class's pace ends some time after its traffic has left, and may be lifted even before.
   if (!order.is_for_limited_class) probed_class_ = {};
+  if (order.is_for_limited_class && probed_class_.pace == 0) probed_class_ = monitor_.rate->last_limited();
   for (const TrafficClass each : kClassesThatMayBeLimited) {
     const double pace = order.is_for_limited_class ? monitor_.rate->paces().own[raw(each)] : kUnpaced;
     if (pace != kUnpaced) probed_class_ = {each, pace};

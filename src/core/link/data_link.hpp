@@ -186,10 +186,7 @@ class DataLink {
   ProbeOrder ordered_probe_;
   std::array<std::uint64_t, kTrafficClasses> offered_at_review_{};
   RateProbe probe_;
-  struct {
-    TrafficClass which = TrafficClass::kDefault;
-    double pace = 0;
-  } probed_class_;
+  ClassPace probed_class_;
 
   Duration lateness_{};
   Instant due_{};

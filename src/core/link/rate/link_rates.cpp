@@ -55,6 +55,13 @@ void LinkRates::note_limited(Duration waited, Duration default_waited, Instant n
   if (default_waited > kLongQueue && !std::exchange(has_tried_default_, true)) link_.forget(now);
 }
 
+void LinkRates::note_limited_by_own_pace(TrafficClass traffic_class, Duration waited, Instant now) {
+  RateController& own = controller_of(traffic_class);
+  if (traffic_class != TrafficClass::kDefault && own.pace() != kUnpaced)
+    last_limited_ = {traffic_class, own.pace()};
+  own.note_limited(waited, now);
+}
+
 void LinkRates::note_pause() {
   for_each_controller([&](RateController& controller) { controller.note_pause(); });
 }

@@ -14,6 +14,11 @@
 
 namespace plantain {
 
+struct ClassPace {
+  TrafficClass which = TrafficClass::kDefault;
+  double pace = 0;
+};
+
 class LinkRates {
  public:
   // Of data in that class, or of a report. Returns the odometer before them.
@@ -27,9 +32,7 @@ class LinkRates {
   }
   // By the link's pace, which has also kept the default class waiting for `default_waited`.
   void note_limited(Duration waited, Duration default_waited, Instant now);
-  void note_limited_by_own_pace(TrafficClass traffic_class, Duration waited, Instant now) {
-    controller_of(traffic_class).note_limited(waited, now);
-  }
+  void note_limited_by_own_pace(TrafficClass traffic_class, Duration waited, Instant now);
   void note_pause();
   void note_busy_host(Instant now);
   void review(unsigned workers, Instant now);
@@ -44,6 +47,9 @@ class LinkRates {
     std::array<double, kTrafficClasses> own;
   };
   Paces paces() const;
+  // The last class but the default one to have waited for a pace of its own, which may since have been
+  // lifted.
+  ClassPace last_limited() const { return last_limited_; }
 
   // What the link carries, of the present mix of classes, when a class reaches its own rate. 0 if none has
   // one.
@@ -102,6 +108,7 @@ class LinkRates {
 
   RateController link_;
   std::array<Class, kTrafficClasses> classes_;
+  ClassPace last_limited_;
   Instant reviewed_{};
   Instant set_apart_{};
   // First attempts that the link's controller, and the classes' own, have heard of since `counted_since_`.
