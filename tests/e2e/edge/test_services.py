@@ -43,6 +43,30 @@ while select.select([calls], [], [], 2 if count else 30)[0]:
     count += bool(calls.recv(1))
 print(count, flush=True)
 """
+# 256 equal transfers, so many at a time.
+TRANSFER = """
+import socket, sys, time
+from concurrent.futures import ThreadPoolExecutor
+size, at_once = map(int, sys.argv[2:])
+def transfer(_):
+    with socket.create_connection((sys.argv[1], 9002)) as flow:
+        flow.sendall(bytes(size))
+        flow.shutdown(socket.SHUT_WR)
+        assert int(flow.recv(16)) == size
+    time.sleep(0.005)
+list(ThreadPoolExecutor(at_once).map(transfer, range(256)))
+"""
+# Answers each transfer with its length.
+TAKE = """
+import socketserver
+class Take(socketserver.StreamRequestHandler):
+    def handle(self):
+        self.wfile.write(b"%d" % len(self.rfile.read()))
+socketserver.ThreadingTCPServer.request_queue_size = 256
+server = socketserver.ThreadingTCPServer(("", 9002), Take)
+print(flush=True)
+server.serve_forever()
+"""
 
 
 class Edge(Host):
@@ -126,15 +150,24 @@ def share_of_calls_heard(customers, address):
 def test_the_private_line_spreads_over_two_paths(network, repository):
     services = Services(network, repository, 100)
     hosts, customers = services.hosts, services.line
-    for mtu in 1500, 9000:
+    customers[1].serve(sys.executable, "-c", TAKE)
+
+    def bytes_by_link(mtu, size, at_once):
         for customer in customers:
             customer.sh(f"ip link set cust1 mtu {mtu}")
         customers[0].sh(f"ping -n -c1 -W3 -Mdo -s {mtu - 28} 172.16.0.2")
-        customers[1].serve("iperf3", "--server", "--forceflush", "--port", str(mtu))
         before = [hosts[0].bytes_sent(f"wire{wire}") for wire in (0, 1)]
-        customers[0].sh(f"timeout 30 iperf3 --client 172.16.0.2 --port {mtu} --parallel 32 --bytes 50M")
+        customers[0].run("timeout", "30", sys.executable, "-c", TRANSFER, "172.16.0.2", str(size), str(at_once))
         sent = [hosts[0].bytes_sent(f"wire{wire}") - before[wire] for wire in (0, 1)]
-        assert min(sent) > sum(sent) / 4 > 5e6
+        print("SENT", size, sent)
+        return sent
+
+    for mtu in 1500, 9000:
+        sent = bytes_by_link(mtu, 40_000, at_once=1)
+        assert min(sent) > sum(sent) / 3
+    # These fill both links, and prices may then take a path's share below a quarter (rule B4).
+    for mtu in 1500, 9000:
+        assert min(bytes_by_link(mtu, 200_000, at_once=32)) > 5e6
     for host in hosts:
         assert json.loads(host.sh("nstat -jasz IpFragCreates"))["kernel"]["IpFragCreates"] == 0
 
