@@ -3,7 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "link/two_ends.hpp"
+#include "link/flows.hpp"
 
 namespace plantain {
 namespace {
@@ -207,6 +207,18 @@ TEST(LateHosts, FindTheRateOfALinkThatLosesForWantOfRoom) {
   pair.offer(8, 4s);
   EXPECT_NEAR(static_cast<double>(pair.ends[0].gauge(LinkGauge::kLearntBytesPerSecond)), 500e3, 50e3);
   EXPECT_FALSE(pair.was_ever_costed_out());
+}
+
+TEST(LateHosts, FindItThoughAnIdleWorkerLosesNothing) {
+  TwoEnds pair(1, {3, 3});
+  for (TwoEnds::End& end : pair.ends) {
+    end.terms.silence.lateness = 100ms;
+    end.install();
+  }
+  pair.ends[0].fibre = {.mbps = 20, .queue = 50ms};
+  play(pair, {{.mbps = 40, .worker = 0}, {.mbps = 0.01, .size = 100, .worker = 1}}, 1s);
+  EXPECT_NEAR(static_cast<double>(pair.ends[0].gauge(LinkGauge::kLearntBytesPerSecond)), 2.5e6, 250e3);
+  EXPECT_LT(pair.ends[0].count(LinkEvent::kRepairs), 1000U);
 }
 
 TEST(WaitInTheSocket, IsReportedAsHeldAndNotAsTheLinksDelay) {

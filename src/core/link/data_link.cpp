@@ -298,7 +298,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   progress.delivery.report_bytes = std::exchange(report_bytes_, 0);
   // What a neighbour that is short of CPU delays or loses is no measure of the link. But lateness alone
   // loses nothing, and a link that does must have its rate found on any host.
-  if (is_neighbor_behind() || (lateness_ > 0ns && !monitor_.has_lately_lost_much(now)))
+  if (is_neighbor_behind() || (lateness_ > 0ns && !monitor_.rate->has_lately_lost_much(now)))
     monitor_.rate->note_busy_host(now);
   budget_.note_delivered(progress.delivery.bytes);
   figures_.gauges[LinkGauge::kDeliveredBytes].add(progress.delivery.bytes);

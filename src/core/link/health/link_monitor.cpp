@@ -101,7 +101,8 @@ void LinkMonitor::note_gap(std::size_t datagrams, Instant now) {
 
 void LinkMonitor::note_losses(TrafficClass traffic_class, std::size_t datagrams, Instant now) {
   silence.note_losses(datagrams, now);
-  if (silence.is_strained(now) && now > std::max(swallowed_until_, overloaded_until_)) last_dense_loss_ = now;
+  if (silence.is_strained(now) && now > std::max(swallowed_until_, overloaded_until_))
+    rate->note_dense_loss(now);
   if (rate->is_full_apart(traffic_class, now)) return;
   if (rate->suspects_congestion(now)) last_suspected_ = now;
   (now <= swallowed_until_ ? tally_.swallowed : tally_.lost) += static_cast<double>(datagrams);

@@ -48,8 +48,6 @@ class LinkMonitor {
   Instant next_change(Instant now) const;
   bool is_quiet(Instant now) const { return now >= silence.quiet_at(); }
   bool has_overloaded_end(Instant now) const { return now < overloaded_until_; }
-  // In no silence, and with no socket overflowing.
-  bool has_lately_lost_much(Instant now) const { return now < last_dense_loss_ + kRateMemory; }
   // From when a silence is worth an inquiry (rule L11). kNever while load, loss or lateness would explain it.
   Instant in_question_at(Instant now) const;
   Duration longest_round_trip() const { return silence.round_trip() + 4 * rate->jitter(); }
@@ -77,7 +75,6 @@ class LinkMonitor {
   Instant incident_began_ = Instant::min();
   Instant last_gap_ = Instant::min();  // In the neighbour's data.
   Instant neighbor_stalled_ = Instant::min();
-  Instant last_dense_loss_ = Instant::min();
   std::array<std::uint32_t, kTrafficClasses> dropped_there_{};
   ClassWatch classes_;
   Instant overloaded_until_{};

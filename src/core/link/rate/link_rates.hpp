@@ -35,6 +35,10 @@ class LinkRates {
   void note_limited_by_own_pace(TrafficClass traffic_class, Duration waited, Instant now);
   void note_pause();
   void note_busy_host(Instant now);
+  // In no silence, and with no socket overflowing. It counts for all workers, since an idle one loses
+  // nothing.
+  void note_dense_loss(Instant now) { last_dense_loss_ = now; }
+  bool has_lately_lost_much(Instant now) const { return now < last_dense_loss_ + kRateMemory; }
   void review(unsigned workers, Instant now);
   // What is sent next tests the link at once, however slow it was found before.
   void lift_pace() {
@@ -109,6 +113,7 @@ class LinkRates {
   RateController link_;
   std::array<Class, kTrafficClasses> classes_;
   ClassPace last_limited_;
+  Instant last_dense_loss_ = Instant::min();
   Instant reviewed_{};
   Instant set_apart_{};
   // First attempts that the link's controller, and the classes' own, have heard of since `counted_since_`.
