@@ -47,9 +47,9 @@ print(count, flush=True)
 TRANSFER = """
 import socket, sys, time
 from concurrent.futures import ThreadPoolExecutor
-size, at_once = map(int, sys.argv[2:])
+size, at_once = map(int, sys.argv[1:])
 def transfer(_):
-    with socket.create_connection((sys.argv[1], 9002)) as flow:
+    with socket.create_connection(("172.16.0.2", 9002)) as flow:
         flow.sendall(bytes(size))
         flow.shutdown(socket.SHUT_WR)
         assert int(flow.recv(16)) == size
@@ -157,10 +157,8 @@ def test_the_private_line_spreads_over_two_paths(network, repository):
             customer.sh(f"ip link set cust1 mtu {mtu}")
         customers[0].sh(f"ping -n -c1 -W3 -Mdo -s {mtu - 28} 172.16.0.2")
         before = [hosts[0].bytes_sent(f"wire{wire}") for wire in (0, 1)]
-        customers[0].run("timeout", "30", sys.executable, "-c", TRANSFER, "172.16.0.2", str(size), str(at_once))
-        sent = [hosts[0].bytes_sent(f"wire{wire}") - before[wire] for wire in (0, 1)]
-        print("SENT", size, sent)
-        return sent
+        customers[0].run("timeout", "30", sys.executable, "-c", TRANSFER, str(size), str(at_once))
+        return [hosts[0].bytes_sent(f"wire{wire}") - before[wire] for wire in (0, 1)]
 
     for mtu in 1500, 9000:
         sent = bytes_by_link(mtu, 40_000, at_once=1)
