@@ -188,7 +188,8 @@ def test_a_full_link_stays_up_spares_the_rest_and_recovers(network, mbps, worker
     flood.stop()
     for stream in spared:
         stream.expect_delivered()
-    wait_for(lambda: a.port(b)["sending_mbps"] < mbps / 5, "the link to fall idle")
+    wait_for(lambda: (port := a.port(b))["sending_mbps"] < mbps / 5 and not port["queue_bytes"],
+             "the link to fall idle")
     Stream(a, b, mbps / 2).run_for(40 * mbps).expect_delivered()
     expect_never_costed_out(a, b, c)
 
