@@ -298,7 +298,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   progress.delivery.report_bytes = std::exchange(report_bytes_, 0);
   // What a neighbour that is short of CPU delays or loses is no measure of the link. But lateness alone
   // loses nothing, and a link that does must have its rate found on any host.
-  if (is_neighbor_behind() || (lateness_ > 0ns && !monitor_.has_lately_lost_much(now)))
+  if (is_neighbor_behind() || (lateness_ > 0ns && !monitor_.rate->has_lately_lost_much(now)))
     monitor_.rate->note_busy_host(now);
   budget_.note_delivered(progress.delivery.bytes);
   figures_.gauges[LinkGauge::kDeliveredBytes].add(progress.delivery.bytes);
@@ -638,8 +638,9 @@ void DataLink::send_specimen(ClassQueue& queue) {
 void DataLink::order_probe(ProbeOrder order) {
   ordered_probe_ = order;
   const TrafficClass before = class_of_probes();
-  // The class's pace ends some time after its traffic has left.
+  // The class's pace ends some time after its traffic has left, and may be lifted even before.
   if (!order.is_for_limited_class) probed_class_ = {};
+  if (order.is_for_limited_class && probed_class_.pace == 0) probed_class_ = monitor_.rate->last_limited();
   for (const TrafficClass each : kClassesThatMayBeLimited) {
     const double pace = order.is_for_limited_class ? monitor_.rate->paces().own[raw(each)] : kUnpaced;
     if (pace != kUnpaced) probed_class_ = {each, pace};
