@@ -59,6 +59,8 @@ void DataPlane::set_sampler(const std::shared_ptr<PacketSampler>& sampler) {
 }
 
 void DataPlane::check_link(PortNumber port) {
+  const Instant now = Instant::clock::now();
+  for (WorkerThread& thread : parts_->threads) thread.lateness().expect_round(now);
   for (auto& tasks : parts_->mail.tasks)
     tasks.put([port](Forwarder& forwarder) { forwarder.check_link(port); });
 }

@@ -26,6 +26,10 @@ bool WorkerLateness::note_round(Instant now, Duration late, Instant next_round) 
   return true;
 }
 
+void WorkerLateness::expect_round(Instant now) {
+  if (next_round_.load() > now) next_round_ = now;
+}
+
 Duration WorkerLateness::overdue(Instant now) const {
   const Instant due = next_round_.load(std::memory_order_relaxed);
   return due < now - kUsualOverrun ? now - due : Duration{};

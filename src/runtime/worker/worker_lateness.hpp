@@ -14,6 +14,9 @@ class WorkerLateness {
   // that is so much worse than lately that the control thread should hear of it at once.
   bool note_round(Instant now, Duration late, Instant next_round);
 
+  // For a thread that is about to wake it. One that sleeps on idle links has promised no round.
+  void expect_round(Instant now);
+
   // For any thread. The worst of the last second or two.
   Duration recent() const { return recent_.load(std::memory_order_relaxed); }
   // By how much it has missed its next round, if that is more than a busy host's usual.

@@ -16,7 +16,7 @@ class WorkerThread {
   ~WorkerThread();
 
   Worker& worker() { return worker_; }
-  const WorkerLateness& lateness() const { return lateness_; }
+  WorkerLateness& lateness() { return lateness_; }
   bool is_throttled() const { return is_throttled_.load(std::memory_order_relaxed); }
 
  private:

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from circuits import paused
-from customers import ip_packet, lossless_traffic
+from customers import Customer, ip_packet, lossless_traffic
 from routers import wait_for
 from wired_hosts import Host, endpoint, wait_for_port
 
@@ -49,13 +49,18 @@ def worker_held(router, name="data"):
         ptrace(PTRACE_DETACH, worker, None, None)
 
 
-def test_a_router_whose_worker_gets_no_core_keeps_its_link(network):
+@pytest.mark.parametrize("is_asleep", [False, True])
+def test_a_router_whose_worker_gets_no_core_keeps_its_link(network, is_asleep):
     a, b = network.build("ab")
     for router in a, b:
         router.config["timers"] = {"dead_ms": 800}
     network.start()
+    time.sleep(3 * is_asleep)  # The workers leave an idle link to the control threads.
     with worker_held(b):
+        if is_asleep:
+            Customer(a).send("10.2.0.1", b"wake up")
         time.sleep(3)
+    network.dismiss_customers()
     for router in a, b:
         wait_for_port(router, 1, "up")
         assert "-> down" not in router.log()
