@@ -90,6 +90,13 @@ HttpReply MapSite::network() {
 }
 
 // `pair` is two ids, as "3/7". The router knows only its own paths, so another's are worked out here.
+// Null from a router of 0.10.0, whose paths must still be shown.
+json MapSite::service_to(const std::string& router) try {
+  return ask_({{"command", "pairs"}, {"router", router}}).at("pairs");
+} catch (const std::runtime_error&) {
+  return nullptr;
+}
+
 HttpReply MapSite::paths(std::string_view pair) {
   const std::shared_ptr<const View> seen = view();
   const json& routers = seen->network.at("routers");
@@ -108,7 +115,7 @@ HttpReply MapSite::paths(std::string_view pair) {
   if (is_own) {
     const std::string& router = name.ends_with('#' + id) ? id : name;
     reply["paths"] = paths_in_use(ask_({{"command", "paths"}, {"router", router}}).at(0));
-    reply["service"] = ask_({{"command", "pairs"}, {"router", router}}).at("pairs");
+    reply["service"] = service_to(router);
   } else {
     reply["paths"] = planned_paths(seen->network, from - routers.begin(), to - routers.begin());
   }

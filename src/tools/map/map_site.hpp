@@ -24,6 +24,7 @@ class MapSite {
   // However many watch, the router is asked twice a second at most, and less often in a large network.
   std::shared_ptr<const View> view();
   HttpReply network();
+  nlohmann::json service_to(const std::string& router);
   HttpReply paths(std::string_view pair);
 
   const Ask ask_;

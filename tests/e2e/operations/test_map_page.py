@@ -208,6 +208,16 @@ def test_the_chosen_pair_shows_its_customers_loss_and_delay(network, browser):
         await_texts(browser, "#service li", [].__eq__)
 
 
+def test_the_paths_of_a_router_of_the_last_release_are_shown_without_them(network, browser, released):
+    a, _ = network.build("ab")
+    a.bin_dir = released("0.10.0")
+    network.start()
+    with watching(browser, network, a.socket):
+        click_routers(browser, 0, 1)
+        assert await_texts(browser, "#shares span") == ["a:1 b"]
+        assert texts(browser, "#service li") == ["a does not tell its customers' loss and delay."]
+
+
 def test_the_map_follows_the_window_and_the_keyboard_and_cannot_be_lost(square, browser):
     def spots():
         return browser.execute_script("""return [...document.querySelectorAll(".router")]

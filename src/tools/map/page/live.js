@@ -98,6 +98,7 @@ function describeService(row) {
 }
 
 function serviceOf({ service }, from) {
+  if (service === null) return [`${from.name} does not tell its customers' loss and delay.`];
   if (!service) return [`Only ${from.name} knows its customers' loss and delay.`];
   return service.length > 0 ? service.map(describeService) : ["No customer's packet has been counted between them."];
 }
