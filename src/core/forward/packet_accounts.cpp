@@ -15,7 +15,7 @@ void PacketAccounts::settle_frame(const Record& record, const TcpFrame& frame, A
     if (observer_ == nullptr && seen_ + frame.segments() < gap_) {
       seen_ += frame.segments();
     } else {
-      frame.for_each_record(record, [&](Record& each) { observe(each, arrival, {port}); });
+      frame.for_each_record(record, [&](Record& each) { watch(each, arrival, {port}); });
     }
   }
   count_out(port, frame.segment_size(), frame.segments());
@@ -33,7 +33,7 @@ void PacketAccounts::count_decision_for_rest(const RecordHeader& before, const R
 }
 
 void PacketAccounts::observe(Record record, Arrival arrival, Decision decision) {
-  if (sampler_ && ++seen_ == gap_) {
+  if (sampler_ && seen_ == gap_) {
     sampler_->take({record.payload, arrival.port, decision.port, decision.drop, arrival.is_taken_back,
                     std::exchange(seen_, 0)});
     gap_ = sampler_->draw_gap();

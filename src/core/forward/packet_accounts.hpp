@@ -25,7 +25,7 @@ class PacketAccounts {
 
   // False if it is dropped.
   bool settle(const Record& record, Arrival arrival, Decision decision) {
-    if (is_watched_ && record.header.kind == RecordKind::kIpPacket) observe(record, arrival, decision);
+    if (is_watched_ && record.header.kind == RecordKind::kIpPacket) watch(record, arrival, decision);
     if (decision.drop != PacketDrop::kNone) {
       counters_.count_drop(decision.drop, record.payload, record.header.egress, decision.port);
       return false;
@@ -45,6 +45,9 @@ class PacketAccounts {
     counters_.ports[raw(port)].bytes_out.add(packets * bytes_each);
   }
 
+  void watch(const Record& record, Arrival arrival, Decision decision) {
+    if (++seen_ == gap_ || observer_ != nullptr) observe(record, arrival, decision);
+  }
   // By value, so that the caller's can stay in registers.
   void observe(Record record, Arrival arrival, Decision decision);
 
