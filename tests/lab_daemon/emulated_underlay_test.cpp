@@ -12,8 +12,7 @@ namespace {
 
 EmulatedUnderlay emulated_links(const ScratchFolder& folder) {
   static IoCounters counters;
-  DataPlaneSettings settings{.listen = free_loopback_port()};
-  settings.listen.port -= raw(Channel::kData);
+  const DataPlaneSettings settings{.listen = free_loopback_port()};
   return {std::make_unique<UdpUnderlay>(settings, 0, counters, nullptr), folder.path() / "links", 1};
 }
 

@@ -24,8 +24,8 @@ struct Line {
     std::map<int, DataPlaneSettings> settings;
     for (int id = 1; id <= 3; ++id) {
       settings[id] = common;
-      settings[id].listen = UdpSocket({ip(underlay), 0}).local_endpoint();
-      settings[id].listen.port -= raw(Channel::kData);
+      settings[id].listen = free_loopback_port();
+      if (!underlay.empty()) settings[id].listen.address = ip(underlay);
       access[id] = free_loopback_port();
       settings[id].access = {access[id], customer.local_endpoint(), bundle};
       planes[id] = std::make_unique<DataPlane>(settings[id], rewire);
@@ -60,10 +60,10 @@ struct Line {
     return SocketGroup(address, {.buffer_bytes = kStockLimit});
   }
 
-  std::string underlay = "127.0.0.1";
+  std::string underlay;  // An address, for a line that has a network to itself.
   RewireWorker rewire;
   std::map<int, StaticRouter> routers = static_line(3);
-  UdpSocket customer{any_loopback_port()};
+  UdpSocket customer{free_loopback_port()};
   std::map<int, Endpoint> access;
   std::map<int, std::unique_ptr<DataPlane>> planes;
 };

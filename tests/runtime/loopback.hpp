@@ -19,7 +19,14 @@ namespace plantain {
 inline constexpr int kStockLimit = 212'992;
 
 inline Endpoint any_loopback_port() { return {ip("127.0.0.1"), 0}; }
-inline Endpoint free_loopback_port() { return UdpSocket(any_loopback_port()).local_endpoint(); }
+// A port that the kernel chose could be chosen again before it is bound. So this one lies below the kernel's
+// range, at an address of this process's own.
+inline Endpoint free_loopback_port() {
+  static std::uint16_t port = 9000;
+  IpAddress address = ip("127.0.0.0");
+  store(address.bytes.data(), htonl(0x7f40'0000 + ::getpid()));
+  return {address, port += 10};
+}
 
 // Moves this thread, and those that it starts, to a new network whose loopback has this MTU.
 inline bool enter_network_with_mtu(int mtu) {
