@@ -42,7 +42,8 @@ class Router:
 
     def config(self, secret: str) -> str:
         def table(heading: str, values: Json) -> str:
-            return heading + "\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in values.items())
+            return heading + "\n" + "".join(f"{key} = {json.dumps(value, separators=(',', '='))}\n"
+                                            for key, value in values.items())
 
         text = table("", {"id": self.id, "name": f"r{self.id}", "mode": "multipath", "listen": self.listen,
                           "metrics": "off", "workers": len(self.cpus), "prefixes": self.prefixes,

@@ -56,7 +56,8 @@ def star(bench: Bench, workers: int, arms: int, **options: Any) -> tuple[Router,
     centre = bench.router(100, own, **options, **({} if is_roomy else {"batching": "never"}))
     # With cores to spare the edges poll. Like a wire, they then cost the sender nothing to wake.
     batching = "poll" if bench.polling_edges and is_roomy else "never"
-    edges = [Router(n + 1, [other()], options={**options, "batching": batching}) for n in range(arms)]
+    shared = {**options, "batching": batching, "timers": bench.options.get("timers", {})}
+    edges = [Router(n + 1, [other()], options=shared) for n in range(arms)]
     for edge in edges:
         edge.open_access_port()
         connect(centre, edge)
@@ -108,6 +109,16 @@ def ingress(bench: Bench) -> Figures:
         customers = [customer(centre, edge, cpu) for edge, cpu in zip(edges, cpus)]
         result = checked_rate(bench, network, centre, centre, customers=customers, sites=sites)
     return per_core("ingress", result)
+
+
+def egress(bench: Bench) -> Figures:
+    centre, (edge,), (cpu,) = star(bench, 1, 1)
+    centre.open_access_port()
+    sites = share_out_prefixes([centre, edge], 840)
+    with running(bench.daemon, [centre, edge]) as network:
+        customers = [customer(edge, centre, cpu)]
+        result = checked_rate(bench, network, centre, edge, customers=customers, sites=sites)
+    return per_core("egress", result)
 
 
 def line(bench: Bench, length: int) -> tuple[list[Router], Callable[[], int]]:
@@ -198,6 +209,7 @@ ROWS: dict[str, Callable[[Bench], Figures]] = {
     "no-gro": lambda bench: per_core("no_gro", transit_rate(bench, udp_gro=False)),
     "small": lambda bench: per_core("small", transit_rate(bench, size=64)),
     "ingress": ingress,
+    "egress": egress,
     "four-cores": four_cores,
     "tcp": tcp,
     "delay": lambda bench: delay(bench, "hop"),

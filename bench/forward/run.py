@@ -24,7 +24,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--daemon", type=Path, help="another plantaind, such as an older version's")
     parser.add_argument("--seconds", type=float, default=2, help="of each measurement")
     parser.add_argument("--repeats", type=int, default=3, help="rounds over all rows; medians are reported")
-    parser.add_argument("--set", default="", metavar="TOML", help="a line for the tested router's config")
+    parser.add_argument("--set", action="append", default=[], metavar="TOML",
+                        help="a line for the tested router's config; its neighbours share its timers")
     parser.add_argument("--encrypt", action="store_true", help="encrypt the tested router's links")
     parser.add_argument("--sleeping-edges", action="store_true",
                         help="let the edge routers sleep, so that sending must wake them")
@@ -51,8 +52,8 @@ def main() -> None:
     kernel.ip(["link set lo up"])
     daemon = arguments.daemon or arguments.build / "bin" / "plantaind"
     bench = Bench(arguments.build, daemon.resolve(),
-                  arguments.seconds, tomllib.loads(arguments.set), not arguments.sleeping_edges,
-                  arguments.encrypt)
+                  arguments.seconds, tomllib.loads("\n".join(arguments.set)),
+                  not arguments.sleeping_edges, arguments.encrypt)
     print(describe_processor(), flush=True)
     samples: dict[str, list[float]] = {}
     for _ in range(arguments.repeats):
