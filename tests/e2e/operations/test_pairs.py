@@ -78,16 +78,18 @@ def row_of(router, name="default"):
     return next((row for row in router.ask("pairs")["pairs"] if row["class"] == name), {})
 
 
-def await_all(router, sender):
+def await_all(router, sender, was_cut_off=False):
+    """After an egress was cut off, `sent` may include packets for which its word is still to come."""
     def rows():
         found = {dscp: row_of(router, name) for dscp, name in [(0, "default"), (EF, "expedited")]}
-        return all(row.get("sent") == sender.sent[dscp] for dscp, row in found.items()) and found
+        return all(row.get("sent") == sender.sent[dscp] and not (was_cut_off and row["unknown"])
+                   for dscp, row in found.items()) and found
 
     return wait_for(rows, "every packet to be counted")
 
 
-def assert_exact(router, sender, receiver):
-    rows = await_all(router, sender)
+def assert_exact(router, sender, receiver, was_cut_off=False):
+    rows = await_all(router, sender, was_cut_off)
     assert {dscp: row["lost"] for dscp, row in rows.items()} == {
         dscp: sent - len(receiver.delays[dscp]) for dscp, sent in sender.sent.items()}
     return rows
@@ -140,8 +142,7 @@ def test_counts_hold_through_a_crash_and_a_partition_across_old_routers(network,
         wait_for(lambda: row_of(a).get("lost_at_least"), "the loss to show during the partition")
         network.start()
         sender.let_pass(500)
-    wait_for(lambda: row_of(a)["unknown"] == row_of(a, "expedited")["unknown"] == 0, "the egress's word")
-    assert_exact(a, sender, receiver)
+    assert_exact(a, sender, receiver, was_cut_off=True)
 
 
 def test_an_old_egress_is_not_asked_and_its_loss_is_unknown(network, released):
@@ -199,8 +200,7 @@ def test_an_egress_that_stands_still_is_said_to_be_unknown_until_it_answers(netw
     row = await_all(a, sender)[0]
     assert row["lost"] is None or row["lost"] == sender.sent[0] - len(receiver.delays[0])
     b.process.send_signal(signal.SIGCONT)
-    wait_for(lambda: row_of(a)["unknown"] == row_of(a, "expedited")["unknown"] == 0, "the egress's word")
-    assert_exact(a, sender, receiver)
+    assert_exact(a, sender, receiver, was_cut_off=True)
 
 
 def test_what_a_stalled_ingress_never_read_makes_the_loss_unknown(network):
