@@ -69,6 +69,8 @@ def shed_by(site):
     return site.router.counter("drops", "queue_full")
 
 
+@pytest.mark.big  # If the other two routers are short of CPU as well, TCP's round trip nears a second.
+@pytest.mark.usefixtures("calm_host")
 def test_tcp_keeps_a_share_beside_a_flood(network):
     a, b, c = build(network, "ab bc")
     taker = c.serve(sys.executable, "-c", TAKE, str(2 << 20))
