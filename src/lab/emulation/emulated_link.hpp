@@ -38,7 +38,6 @@ class EmulatedLink {
   void set(const LinkConditions& conditions);
   // Stalls that overlap last until the later end, with the greater loss.
   void stall(const Stall& stall, Instant now);
-  bool is_holding(Instant now) const { return now < held_until_.load(kRelaxed); }
   QueueTotals totals(Instant now) const;
 
   // Takes a datagram of `size` bytes that is sent `now`.

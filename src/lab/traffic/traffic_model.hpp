@@ -12,8 +12,6 @@
 
 namespace plantain {
 
-inline constexpr std::uint32_t kFlowsPerProbe = 64;  // Unless the scenario says otherwise.
-
 enum class StreamKind : std::uint8_t {
   kRound,    // Goes round its share of the scenario's flows in turn.
   kPopular,  // Picks among the same flows by their popularity.
