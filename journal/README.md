@@ -3,6 +3,20 @@
 One entry for each design decision or traced fault: the problem, the options with their numbers, and what failed. Entries describe the code of their day.
 Under each subject, decisions come first and then faults (`bug-…`).
 
+Older entries and the patches in `experiments/` use names that have since changed. Files followed their classes, and [the glossary](../docs/reference/glossary.md) has the words.
+
+| Then | Now |
+| --- | --- |
+| `Database`, `OrderedViews`, `DoubtList` | `Lsdb`, `OrderedFib`, `UnconfirmedFailures` |
+| `Absentees`, `Newcomers`, `Whereabouts` | `ExpectedRouters`, `InitialSync`, `PeerEndpoint` |
+| `Minorities`, `LightFlows` | `ProtectedTraffic`, `SparseFlows` |
+| `LinkStanding`, `LinkVerdict`, `WayRound` | `FlapDamping`, `LaneStatus`, `AlternatePath` |
+| `Witness`, `Inquiry`, `Testimony` | `IndirectProber`, `IndirectProbe`, `IndirectReply` |
+| `Sentinel`, `…Figures` | `Supervisor`, `…Stats` |
+| `ShrinkWatch`, `SizeWatch`, `ReorderingWatch` | `DegradationDetector`, `MtuBlackHoleDetector`, `ReorderingWindow` |
+| `PulseWatch`, `AlarmWatch`, `StartWatch`, `StopWatch` | `IdleLinkMonitor`, `FalseAlarmMonitor`, `StartupMonitor`, `ShutdownMonitor` |
+| Any other `…Watch` | The same subject, as a `…Detector`, `…Monitor`, `…Checker` or `…Validator` |
+
 ## Paths and balancing
 
 - [Any ends](any-ends.md)
