@@ -38,11 +38,11 @@ It still finds the example's nftables table `backstop` opaque, and would copy it
 
 ## What was moved back
 
-The long text of `68f6a15f` was compared with the reference, the protocol's rules and the guide's pages on installing, hosts, BGP, stock routers, services, encryption and operations. The limit of 48,000 words left room for about 400, so facts came back if an operator would meet them, or if a second implementation needs them to work beside this one:
+The long text of `68f6a15f` was compared with the reference, the protocol's rules and most of the guide. The limit of 48,000 words left room for a few hundred, so facts came back if an operator would meet them, or if a second implementation needs them to work beside this one:
 
 - the penalties that all routers must add alike (T2), and the turns of a planned change (O2);
 - when a keepalive is owed (F3, F14), the flooding window, and what the access port's datagrams hold;
-- the reasons for BIRD's and FRR's unusual lines, and two details of converting a border.
+- the reasons for BIRD's and FRR's unusual lines, and details of converting a border, rolling link keys, NATs and bundles.
 
 Each was checked against the code. The rest, such as the exact tests for a lazy copy (F6), is tuning that one router may do differently from its neighbour, and stays in the code. The page on links still had the old words, and now has the glossary's; it lost no constant.
 
