@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from customers import Customer, lossless_traffic
+from marked_traffic import without_notes
 from routers import wait_for
 from wired_hosts import Host, endpoint
 
@@ -72,6 +73,7 @@ def test_bundles_are_shared_beside_the_last_release(network, released, old):
         router.bin_dir = released("0.10.0") if router.name in old else None
     network.start()
     at_b, at_c = send_flows(Customer(a), Customer(e), [b, c])
+    at_c = without_notes(c, at_c, len(FLOWS))
     assert (len(at_b), len(at_c)) == (4, 1 if "c" in old else 4)
     assert a.counter("data", "stamped") == len(FLOWS)
     assert e.counter("data", "delivered_marked") == 0

@@ -20,9 +20,15 @@ def test_tcp_teaches_a_link_its_rate_and_takes_it_not_down(network, limit):
     a.serve("iperf3", "--client", b.address, "--parallel", "16", "--congestion", "cubic", "--time", "60",
             "--forceflush")
     wait_for(lambda: abs((a.port(b)["rate_mbps"] or 0) - MBPS) < MBPS / 4, "the rate to be learnt")
-    before = a.port(b)["link"]
-    wait_for(lambda: a.port(b)["link"]["bytes_sent"] > before["bytes_sent"] + 8e6, "TCP to go on")
+    before, arrived = a.port(b)["link"], b.port(a)["counters"]["bytes_in"]
+
+    def let_arrive(count):
+        wait_for(lambda: b.port(a)["counters"]["bytes_in"] > arrived + count, "TCP to go on")
+
+    let_arrive(8e6)
+    expect_never_costed_out(a, b)
+    # A policer's bucket makes one search for a higher rate cost up to 2,000 repairs, so the share needs more.
+    let_arrive(20e6)
     after = a.port(b)["link"]
     assert after["queue_drops"] > before["queue_drops"]
     assert after["repairs"] - before["repairs"] < (after["datagrams_sent"] - before["datagrams_sent"]) / 4
-    expect_never_costed_out(a, b)

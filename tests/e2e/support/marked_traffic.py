@@ -18,6 +18,14 @@ def with_dscp(packet, dscp):
     return header[:10] + struct.pack("!H", -sum(struct.unpack("!10H", header)) % 0xFFFF) + packet[12:]
 
 
+def without_notes(router, by_port, packets):
+    """0.10.0 also counts the pairs' notes that it passes on (rule P11). They are the few beyond `packets`."""
+    if not router.bin_dir:
+        return by_port
+    busiest_first = (port for port, count in by_port.most_common() for _ in range(count))
+    return collections.Counter(itertools.islice(busiest_first, packets))
+
+
 class MarkedTraffic:
     FLOWS = 100
 
@@ -42,7 +50,7 @@ class MarkedTraffic:
         before = sent()
         payloads = {self.send(source, destination, dscp) for _ in range(self.FLOWS)}
         wait_for(lambda: payloads <= set(self.customers[destination].received), "the packets to arrive")
-        return set(sent() - before)
+        return set(without_notes(at or source, sent() - before, self.FLOWS))
 
 
 class Wire(Background):
