@@ -42,7 +42,7 @@ double delivered_share(const std::vector<StoryRecord::Bin>& bins, Duration from,
   return sum.delivered / sum.sent;
 }
 
-TEST(SlowHub, StillRecoversLateFromAnOverloadWithHalfAsMuchAgainAsItNeeds) {
+TEST(SlowHub, RecoversFromAnOverloadButStillHasALinkWithdrawn) {
   const StoryRecord record = record_of(overloaded_hub(1.5), 5s);
   ASSERT_EQ(record.demands.size(), kSources);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(record.has_lost_a_link), "has_lost_a_link");
@@ -52,8 +52,7 @@ TEST(SlowHub, StillRecoversLateFromAnOverloadWithHalfAsMuchAgainAsItNeeds) {
     EXPECT_LT(delivered_share(bins, 4s, 7s), 0.5);
     recovered = std::min(recovered, delivered_share(bins, 9s, 11s));
   }
-  EXPECT_GE(recovered, 0.97);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(recovered, 0.999), "recovered");
+  EXPECT_GE(recovered, 0.999);
 }
 
 }  // namespace
