@@ -41,7 +41,7 @@ class FakeNetwork {
     void flush_sends() override {}
     void publish(std::shared_ptr<const ForwardingTable> /*table*/) override {}
     void start_job(std::unique_ptr<PlanJob> next) override { job = std::move(next); }
-    LinkFigures link_figures(PortNumber /*port*/) const override { return {}; }
+    LinkFigures link_figures(PortNumber /*port*/) const override { return figures; }
     bool carries_pulses() const override { return network.carries_pulses; }
     Duration time_of_day(Instant at) const override { return at.time_since_epoch() + clock_lead; }
     Duration workers_lateness() const override { return lateness; }
@@ -71,6 +71,7 @@ class FakeNetwork {
     std::deque<Flight> inbox;
     std::vector<Flight> pulses;  // Read at the next look.
     Duration clock_lead{};
+    LinkFigures figures;  // Of every port.
     std::vector<LinkStateEvent> events;
     Sequence reserved{};
     std::optional<Links> links;

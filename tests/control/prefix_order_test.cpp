@@ -295,5 +295,23 @@ TEST(Flooding, PrefixesKeepWithinALinksRateAndHoldUpNoOtherNews) {
   EXPECT_LT(net.run_until([&] { return net.databases_agree(); }, 5s), 1500ms);
 }
 
+// Data that prefixes hold back sends little, which must not pass for room.
+TEST(Flooding, PrefixesGiveWayToDataThatWaits) {
+  FakeNetwork net(2, {{0, 1}});
+  net[0].settings.ports[0].capacity_mbps = 1;
+  net.start_all();
+  net[0].settings.prefixes = numbered_prefixes(0, kMany);
+  net.apply_settings(0);
+  net[0].figures.gauges[LinkGauge::kSentBytesPerSecond].set(12'500);
+  const auto share_taken_beside = [&](Duration queue) {
+    net[0].figures.gauges[LinkGauge::kQueueMicroseconds].set(queue / 1us);
+    const std::uint64_t before = net[0].plane->ports()[0].counters.bytes_sent;
+    net.run(1s);
+    return static_cast<double>(net[0].plane->ports()[0].counters.bytes_sent - before) / 125'000;
+  };
+  EXPECT_LT(share_taken_beside(300ms), 0.15);
+  EXPECT_GT(share_taken_beside(1ms), 0.6);
+}
+
 }  // namespace
 }  // namespace plantain

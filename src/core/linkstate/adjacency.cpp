@@ -17,6 +17,8 @@ constexpr int kBeatsToAcknowledge = 2;
 // Shares of a link's rate.
 constexpr double kFullestWithPrefixes = 0.85;
 constexpr double kLeastShareForPrefixes = 0.05;
+// Data that has queued for longer leaves no room, however little of it is sent.
+constexpr Duration kLongestQueueBesidePrefixes = 50ms;
 // Even if the rate is absurd, and then corrected.
 constexpr Duration kLongestGap = 200ms;
 // Pulses do not show that news would cross. So a resting link still gets a beat this often. One that is
@@ -616,7 +618,8 @@ Duration Adjacency::time_to_spare(std::size_t bytes) const {
   const LinkFigures figures = context_.shell.link_figures(settings().number);
   const double rate = figures.rate(settings().capacity_mbps);
   if (rate <= 0 || status() < LinkStatus::kUp || !session_->neighbor.synced) return {};
-  const auto used = static_cast<double>(figures.gauges(LinkGauge::kSentBytesPerSecond));
+  const bool data_waits = figures.gauges(LinkGauge::kQueueMicroseconds) * 1us > kLongestQueueBesidePrefixes;
+  const double used = data_waits ? rate : static_cast<double>(figures.gauges(LinkGauge::kSentBytesPerSecond));
   const double room = std::max(kFullestWithPrefixes * rate - used, kLeastShareForPrefixes * rate);
   const auto on_wire = static_cast<double>(bytes + udp_overhead(settings().neighbor_address.address.family));
   return std::min(std::chrono::duration_cast<Duration>(1s * on_wire / room), kLongestGap);
