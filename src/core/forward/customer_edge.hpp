@@ -33,7 +33,10 @@ class CustomerEdge {
         observer_(observer),
         hold_(std::move(hold)) {}
 
-  void note_new_table() { lone_.flow.forget(); }
+  void note_new_table(Instant now) {
+    lone_.flow.forget();
+    if (std::exchange(lacked_deliveries_, lacks_deliveries())) lacked_until_ = now;
+  }
 
   // Takes IP packets that lie back to back, and calls originate(packet, egress, stamp) for each that is to
   // enter. `stamp` is null, or a place that keeps what is put there while packets of that flow follow.
@@ -90,9 +93,9 @@ class CustomerEdge {
 
   // For a whole IP packet that is to leave here. One that has entered by another router than its source's may
   // be what this router's last life delivered. But a destination with another owner is owed a restart with no
-  // loss.
-  bool may_return_to_last_life(const Record& record) const {
-    return lacks_deliveries() && record.header.hops != 0 &&
+  // loss. A wait on the way must not carry it past the time in which it is refused.
+  bool may_return_to_last_life(const Record& record, Instant entered) const {
+    return (lacks_deliveries() || entered < lacked_until_) && record.header.hops != 0 &&
            table_.prefixes->belongs_to_others(source_of(record.payload), record.trail[0].router) &&
            !table_.prefixes->has_another_owner(destination_of(record.payload));
   }
@@ -244,7 +247,9 @@ class CustomerEdge {
     PrefixTable::Admission found;
     std::optional<Stamp> stamp;
   } lone_;
-  RouterId named_{};  // For the packets that are being admitted.
+  RouterId named_{};                // For the packets that are being admitted.
+  bool lacked_deliveries_ = false;  // By the last table.
+  Instant lacked_until_ = Instant::min();
   IcmpAllowance allowance_;
   Instant refill_at_ = kNever;
 };

@@ -53,8 +53,7 @@ void Egress::deliver_with_signal(const Record& record) {
 
 bool Egress::deliver_whole(const Record& record, const TcpFrame& frame, Arrival arrival) {
   deliver_departures();
-  if (changes_ecn(record) || poses_as_host(record) || edge_.may_return_to_last_life(record) ||
-      !edge_.register_frame(frame, delay_of(record.header)))
+  if (changes_ecn(record) || poses_as_host(record) || !edge_.register_frame(frame, delay_of(record.header)))
     return false;
   accounts_.settle_frame(record, frame, arrival, PortNumber::kNone);
   count_delivered(record, ingress_of(record), frame.segments());

@@ -68,7 +68,7 @@ class Forwarder::Engine {
     table_ = completed(table);
     next_hop_.note_new_table();
     courier_.note_new_table();
-    edge_.note_new_table();
+    edge_.note_new_table(links_.now());
     if (!same_ports) links_.install(table_.self, *table_.ports);
     if (!same_routes) {
       links_.note_new_routes([&](PortNumber port) {
@@ -235,8 +235,9 @@ class Forwarder::Engine {
     if (decision.drop != PacketDrop::kNone)
       return frame.for_each_record(record, [&](Record& each) { route(each, arrival); });
     if (record.header.waited == RecordHeader::kWaitedTooLong ||
-        !(is_for_this_router(decision) ? egress_.deliver_whole(record, frame, arrival)
-                                       : send_whole(record, frame, arrival, decision.port)))
+        !(is_for_this_router(decision)
+              ? !may_return_to_last_life(record) && egress_.deliver_whole(record, frame, arrival)
+              : send_whole(record, frame, arrival, decision.port)))
       frame.for_each_record(record, [&](Record& each) { conclude(each, arrival, decision); });
   }
 
@@ -485,6 +486,11 @@ class Forwarder::Engine {
     record.header.add_delay(kLongestHold - std::min(deadline - links_.now(), kLongestHold));
   }
 
+  bool may_return_to_last_life(const Record& record) const {
+    return edge_.may_return_to_last_life(record,
+                                         links_.now() - record.header.waited * RecordHeader::kWaitedUnit);
+  }
+
   bool is_own_stamp(const Record& record) const { return table_.paths && record.is_stamped_here(); }
 
   // One that can go keeps a path that is still in use, though its flow may have moved: that share is owed it.
@@ -640,7 +646,7 @@ class Forwarder::Engine {
       if (!is_customers || record.payload.empty() ||
           ip_packet_size(record.payload) != record.payload.size()) {
         decision.drop = is_customers ? PacketDrop::kMalformedIp : PacketDrop::kMalformedRecord;
-      } else if (edge_.may_return_to_last_life(record)) {
+      } else if (may_return_to_last_life(record)) {
         decision.drop = PacketDrop::kRestarting;
       } else {
         if (awaits_first_fragment(record) && wait_in(for_fragments_, record, arrival)) return;

@@ -155,6 +155,24 @@ def test_a_packet_that_returns_by_another_router_is_known_after_a_restart(networ
     assert not is_delivered_again_after_a_restart(network, "10.1.0.1", loses_memory)
 
 
+def test_a_stall_does_not_carry_a_returned_packet_past_its_egresss_first_second(network):
+    a, b, border = network.build("ab bc")
+    border.config["prefixes"].append("0.0.0.0/0")
+    network.start()
+    sender, receiver, upstream = Customer(a), Customer(b), Customer(border)
+    began = time.monotonic()
+    sender.send(receiver.address, b"once")
+    receiver.wait_for(b"once")
+    crash(b, loses_memory=True)
+    b.start()
+    time.sleep(max(began + 0.8 - time.monotonic(), 0))
+    with paused(border):
+        upstream.send_raw(ip_packet(sender.address, receiver.address, b"once", ttl=62))
+        is_in_time = time.monotonic() < began + 1
+        time.sleep(0.4)
+    assert copies_delivered(sender, upstream, receiver) == 1 or not is_in_time
+
+
 def test_a_packet_from_the_internet_that_returns_by_a_border_is_known_after_a_restart(network):
     assert not is_delivered_again_after_a_restart(network, "203.0.113.1", loses_memory=False)
 
