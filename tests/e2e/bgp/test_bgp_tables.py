@@ -185,7 +185,7 @@ def test_the_default_source_check_admits_only_what_the_host_routes_to_a_circuit(
     assert arrives(strangers) == [{}, {}]
     route(borders, "edge", CUSTOMERS, "customer", verb="del")
     wait_for(lambda: arrives(CUSTOMER) == [{}, {}], "a withdrawn customer to be refused")
-    assert borders.routers["edge"].counter("drops", "foreign_source") >= 240
+    wait_for(lambda: borders.routers["edge"].counter("drops", "foreign_source") >= 240, "each to be counted")
 
 
 def test_next_hop_objects_multipath_and_ipv6_gateways_are_followed(borders):
@@ -219,14 +219,16 @@ def test_show_paths_answers_with_the_exit_that_linux_chooses(borders):
 
 @pytest.mark.parametrize("destination", NEAR_NORTH)
 def test_several_workers_share_a_borders_long_frames(network, destination):
+    """Left to itself, TCP makes frames of only two segments on a slow host."""
     borders = with_upstreams(Borders(network, workers=2))
     route(borders, "edge", INTERNET, "north")
     route(borders, "edge", CUSTOMERS, "customer")
     route(borders, "north", CUSTOMERS, "edge")
     leaves_by(borders, "first")
     borders.hosts["first"].serve("iperf3", "--server", "--forceflush")
+    borders.hosts["customer"].sh("sysctl -qw net.ipv4.tcp_min_tso_segs=16")
     borders.hosts["customer"].sh(f"timeout 30 iperf3 -c {destination} --bind {CUSTOMER[':' in destination]} "
-                                 "--bytes 40M --parallel 16")
+                                 "--bytes 40M --parallel 16 --congestion reno")
     for name, way in ("edge", "tx"), ("north", "rx"):
         counts = json.loads(borders.hosts[name].sh("ip -json -stats link show pl0"))[0]["stats64"][way]
         assert counts["bytes"] / counts["packets"] > 3000
