@@ -468,6 +468,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [Comparing what routers keep with what they would build afresh](same-as-fresh.md)
 - [A judge as strict as the promises](strict-judge.md)
 - [The checker rebuilds each router's view from what it stored](views-in-traces.md)
+- [Tests of boxes and borders that failed by chance](chance-failures-igp.md)
 - [The test of a burst of loss counted too few repairs](bug-burst-of-loss-test.md)
 - [The checker priced a drained router's drained link as one drain](bug-checker-counts-one-drain-for-two.md)
 - [The checker said FAILED of runs that held](bug-checker-fails-sound-runs.md)

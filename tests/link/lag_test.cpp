@@ -2,6 +2,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "link/two_ends.hpp"
 
 namespace plantain {
@@ -154,6 +156,28 @@ TEST(Lag, ALargeFlowCostsTheSmallOnesLessThanPlainHashing) {
       EXPECT_GT((delivered[0] + delivered[1]) / (sent[0] + sent[1]), (3 + members_mbps) / 12 - 0.02);
     }
   }
+}
+
+// Its losses can take the pace below what the small ones need. Plain hashing would hurt a quarter of them.
+TEST(Lag, ALargeFlowStillCostsManySmallOnesAPacketAtTimes) {
+  constexpr std::uint64_t kRuns = 100;
+  std::uint64_t worse = 0;
+  for (std::uint64_t seed = 1; seed <= kRuns; ++seed) {
+    Lag lag(seed, StrandUse::kAlways);
+    lag.bundle(4, 0ms, 60ms);
+    for (Fibre& member : lag.ends[0].fibre.members) member.mbps = 2.5;
+    lag.flows = 64;
+    lag.share_of_first_flow = 2.0 / 3;
+    const Instant from = lag.now + 2s;
+    lag.carry(12, 5s, 1000);
+    std::set<std::size_t> hurt;
+    for (const TwoEnds::Packet& packet : lag.packets) {
+      if (packet.flow != 0 && packet.sent >= from && packet.arrivals == 0) hurt.insert(packet.flow);
+    }
+    worse += hurt.size() > 64 / 4;
+  }
+  EXPECT_LT(worse, kRuns / 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(worse, 0U), "worse");
 }
 
 TEST(Lag, OneFlowThatGainsNothingDoesNotKeepLaterOnesFromTheMembers) {

@@ -8,6 +8,7 @@ import pytest
 
 from bgp_speakers import Bird, Frr
 from borders import CIRCUITS, CUSTOMER, NEAR_NORTH, NEAR_SOUTH, PAGE, SPEAKERS, Borders, from_page
+from calm_host import on_calm_host
 from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_bgp_tables import wait_for_exits, wait_for_metrics
@@ -133,6 +134,7 @@ def test_a_border_is_a_backup_again_after_its_upstreams_interface_was_down(borde
     wait_for_exits(borders, "north", "south")
 
 
+@on_calm_host
 def test_a_border_that_stays_crashed_draws_no_traffic(borders):
     wait_until_all_is_well(borders)
     borders.routers["north"].kill()
@@ -209,6 +211,7 @@ def test_a_frozen_service_keeps_its_ibgp_sessions_for_its_return(borders):
             os.kill(process, signal.SIGCONT)
 
 
+@on_calm_host
 @pytest.mark.parametrize("kind", [BIRD, FRR], ids=["bird", "frr"])
 def test_a_border_whose_processes_are_both_killed_draws_no_traffic(network, kind):
     """TCP's timeouts are linear only with few packets in flight, and not with BBR. Reno stands for Debian's
@@ -405,6 +408,7 @@ def test_the_default_source_check_admits_a_customer_at_its_backup_circuit(border
     assert borders.send("customer", CUSTOMER[0], NEAR_NORTH[0]) == {"first": 40}
 
 
+@on_calm_host
 def test_bgp_turns_away_from_a_border_that_is_stopped_for_good_while_it_still_forwards(borders):
     def has_turned():
         return ("cust1" in borders.hosts["south"].sh("ip route show 203.0.113.0/24")
@@ -436,6 +440,7 @@ def stall(borders, name, seconds=1.2):
     borders.routers[name].process.send_signal(signal.SIGCONT)
 
 
+@on_calm_host
 @pytest.mark.parametrize("kind", [BIRD, FRR], ids=["bird", "frr"])
 def test_no_route_changes_when_a_router_restarts_or_stalls(network, kind):
     """With a full table, BGP would take seconds to remove its routes and write them again."""

@@ -10,6 +10,7 @@ import time
 
 import pytest
 
+from calm_host import on_calm_host
 from routers import wait_for
 from test_capture import SHARE_A_NEXT_HOP, way_after
 from test_sentinel import sentinel_of
@@ -139,14 +140,17 @@ def test_a_large_flow_that_fills_one_equal_link_costs_other_flows_less_than_with
 
 @pytest.mark.big
 def test_a_large_flow_that_fills_one_of_four_equal_links_spares_most_other_flows(calm_host, start):
-    """The large one has 8 Mbit/s, and the 64 others 4 in all. The IGP alone would hurt a quarter of those."""
+    """The large one has 8 Mbit/s, and the 64 others 4 in all. The IGP alone would hurt a quarter of those in
+    every second, and lose 18% of their packets. A short burst of loss may hit them all (K80)."""
     network = start([(3, 4, 10)] * 4 + [(1, 3, 10), (4, 2, 10)])
     for link in range(4):
         network.run_in(2, f"tc qdisc add dev e{link} root tbf rate 2500kbit burst 10k latency 30ms")
     small, large = (traffic.Stream(network, stock.CARRIED, FIRST, SECOND, 1000, flows) for flows in (64, 1))
     traffic.play([small, large, large], 500, 5)
-    hurt = {number % 64 for number in range(1000, 2500) if number not in small.delays}
-    assert len(hurt) <= 0.6 * 64
+    lost = [number for number in range(1000, 2500) if number not in small.delays]
+    assert len(lost) < 0.18 * 1500
+    hurt = [{number % 64 for number in lost if number // 500 == second} for second in (2, 3, 4)]
+    assert min(map(len, hurt)) <= 0.2 * 64
 
 
 def test_a_covering_prefix_takes_nothing_that_the_host_has_a_longer_route_for(make_network):
@@ -264,6 +268,7 @@ def test_traffic_keeps_to_the_igps_route_across_a_box_whose_router_has_crashed(m
     wait_for(lambda: tunnels(network) == before, "that tunnel to go")
 
 
+@on_calm_host
 def test_a_firewalls_reload_leaves_a_frozen_boxs_traffic_with_the_igp(start):
     network = start([(1, 3, 10), (3, 2, 10)])
     network.plantainds[FIRST].send_signal(signal.SIGSTOP)
@@ -277,6 +282,7 @@ def test_a_firewalls_reload_leaves_a_frozen_boxs_traffic_with_the_igp(start):
     wait_for(lambda: way_of_customers(network) == "pl0", "the capture")
 
 
+@on_calm_host
 def test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_box(start):
     network = start([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
     prefix = f"{stock.customer_address(stock.CARRIED, SECOND, 0)}/28"
@@ -289,6 +295,7 @@ def test_a_prefix_that_has_moved_to_an_external_route_is_not_carried_to_its_old_
     wait_for(lambda: way_of_customers(network) == "pl0", "its return")
 
 
+@on_calm_host
 def test_a_prefix_that_the_igp_has_withdrawn_is_left_to_its_covering_route(start):
     network = start([(4, 1, 10), (1, 3, 10), (3, 2, 10)])
     prefix = f"{stock.customer_address(stock.CARRIED, SECOND, 0)}/28"
@@ -329,6 +336,7 @@ def test_a_box_whose_device_has_no_ipv6_draws_none(make_network):
         wait_for(lambda: carried() == ipv4 | (set() if is_off else {"fd00:2::/32"}), "the prefixes")
 
 
+@on_calm_host
 def test_a_box_with_many_routes_behind_a_discarding_default_resumes_at_once_and_leaves_nothing(make_network):
     """The first box throws each of those routes before it takes the second's default."""
     def is_captured():
@@ -421,6 +429,7 @@ def start_ospf3(network, router):
     frr.daemons.append(frr.spawn("/usr/lib/frr/ospf6d", "-f", "/run/frr/ospf6d.conf", "-P0"))
 
 
+@on_calm_host
 def test_an_ipv6_prefix_that_has_moved_beside_ospf_is_not_carried_to_its_old_box(make_network):
     """It moves to the stock router between the boxes, so the first box's route for it stays as it was."""
     def way():

@@ -4,6 +4,8 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 MOST_STOLEN = 0.1
 STEAL = 7  # Its place among the times in /proc/stat.
 
@@ -33,3 +35,8 @@ class Patience:
         while self.seconds > 0 and stolen_share() > MOST_STOLEN:
             time.sleep(5)
             self.seconds -= 5
+
+
+def on_calm_host(test):
+    """For a test that a stall of a second would fail."""
+    return pytest.mark.big(pytest.mark.usefixtures("calm_host")(test))
