@@ -30,6 +30,7 @@ The last row costs more than it gains. With 32 TCP flows in place of the small o
 
 So the test was replaced, and it is **not** as strict in one respect: it forgives a short burst. `Lag.ALargeFlowStillCostsManySmallOnesAPacketAtTimes` now holds that fault in virtual time, as an expected failure with a ceiling.
 In two respects it is stricter. The small flows must lose under 18% in all, where 59% could pass before. And in one of the three seconds at most 12 flows may lose anything, which a steady loss of 4% breaks, as it broke the old bound. Without the rule that drops large flows first, it failed 4 runs of 4, with 42 to 53% lost.
+An independent model-run check read the change and approved it, with the doubt that two bad seconds can now pass. Asking for two good ones was declined, since a burst can straddle a second's end.
 
 ## Deadlines of a second or two
 
@@ -46,6 +47,10 @@ These tests have a second or two to spare, and ran among all the others. They no
 They passed five runs each on those crowded cores, and add about two and a half minutes to CI. The test of the source check also read a counter without waiting for the last packets to be counted.
 
 A shell that exits makes Linux wake the stopped processes of its jobs. That failed three runs of the frozen box's test at once, and was no fault of either.
+
+## With stalls
+
+The small tests that stop no router themselves were also run with all routers stopped for 0.3 s every 1 to 4 s. One of 378 failed: in `test_a_tunnel_keeps_to_its_own_address…`, a box carried 94.98% of a second's traffic, where 95% is asked. That test is unchanged.
 
 ## A check that could hardly fail
 

@@ -30,3 +30,8 @@ A mixed single area is parted needlessly, and its inner boxes cannot know that. 
 **Left.** The backbone's traffic can still cross a *box* of an outer area. A surcharge on a border's tunnels would mend only default routes, since the second path is taken for being disjoint. Naming the area as a stock router would bar the way by rule I6, but also the way between two of its own edges. The cure is for the path search to know areas.
 
 Maps tell areas and unnumbered links by tags, so every reader of maps still takes them. `plan` treats level 1 as an OSPF area, which leaves out its tunnels between borders.
+
+## A third, model-run trial
+
+It drew 44 networks of 11 routers, with two outer areas, parallel and unnumbered links, stub areas, NSSAs, links in both levels, and some boxes of 0.10.0. In 20, a link failed, and a border's `plantaind` was killed, unmarked and brought back. In 24, a border lost its backbone links, then its area's, then a third of all links failed, and then the border was overloaded.
+From 5 s after each step, every pair of boxes that the IGP served got all its carried packets, once each. The traffic was light, so this says nothing of capacity.
