@@ -298,7 +298,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   progress.delivery.report_bytes = std::exchange(report_bytes_, 0);
   // What a neighbour that is short of CPU delays or loses is no measure of the link. But lateness alone
   // loses nothing, and a link that does must have its rate found on any host.
-  if (is_neighbor_behind() || (lateness_ > 0ns && !monitor_.has_lately_lost_much(now)))
+  if (is_neighbor_behind() || (lateness_ > 0ns && !monitor_.rate->has_lately_lost_much(now)))
     monitor_.rate->note_busy_host(now);
   budget_.note_delivered(progress.delivery.bytes);
   figures_.gauges[LinkGauge::kDeliveredBytes].add(progress.delivery.bytes);
@@ -505,7 +505,7 @@ Instant DataLink::transmit(bool closed_only) {
     rest_.note_busy(*session_->shared, now);
     const std::uint8_t tos = outer_tos(queue.traffic_class) | ecn_for(queue, burst);
     std::size_t bytes = 0;
-    queue.stream.for_each_part(burst, now, [&](ByteView part, std::size_t count) {
+    queue.stream.for_each_part(burst, lateness_ > 0ns, now, [&](ByteView part, std::size_t count) {
       bytes += emit(sealed.take(part.size()), count, burst.segment_size, tos, burst.strand);
     });
     queue.stream.note_odometer(burst, monitor_.rate->note_sent(bytes, queue.traffic_class), overhead());
@@ -597,7 +597,11 @@ Instant DataLink::poll_if_idle() {
   const Instant now = context_.now;
   if (monitor_.is_quiet(now)) return kNever;
   const Duration gap = std::max(monitor_.loss().idle_poll_gap(), budget_.shortest_idle_gap());
-  const Instant due = std::max(monitor_.last_answer() - monitor_.silence.round_trip(), last_idle_poll_) + gap;
+  // Beside a late end the answers are always old. Data asks for one too, and costs it no report of its own.
+  // But a worker whose socket may drop answers needs more of them.
+  const bool relies_on_data = lateness_ > 0ns && now >= context_.overloaded_until;
+  const Instant last_asked = std::max(last_idle_poll_, relies_on_data ? queues_.last_sent() : Instant{});
+  const Instant due = std::max(monitor_.last_answer() - monitor_.silence.round_trip(), last_asked) + gap;
   if (now < due - (lanes_[0]->report_due() <= now ? gap / 2 : gap / 8)) return due;
   last_idle_poll_ = now;
   poll(queues_.of(TrafficClass::kDefault));
@@ -634,8 +638,9 @@ void DataLink::send_specimen(ClassQueue& queue) {
 void DataLink::order_probe(ProbeOrder order) {
   ordered_probe_ = order;
   const TrafficClass before = class_of_probes();
-  // The class's pace ends some time after its traffic has left.
+  // The class's pace ends some time after its traffic has left, and may be lifted even before.
   if (!order.is_for_limited_class) probed_class_ = {};
+  if (order.is_for_limited_class && probed_class_.pace == 0) probed_class_ = monitor_.rate->last_limited();
   for (const TrafficClass each : kClassesThatMayBeLimited) {
     const double pace = order.is_for_limited_class ? monitor_.rate->paces().own[raw(each)] : kUnpaced;
     if (pace != kUnpaced) probed_class_ = {each, pace};

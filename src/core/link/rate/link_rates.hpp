@@ -14,6 +14,11 @@
 
 namespace plantain {
 
+struct ClassPace {
+  TrafficClass which = TrafficClass::kDefault;
+  double pace = 0;
+};
+
 class LinkRates {
  public:
   // Of data in that class, or of a report. Returns the odometer before them.
@@ -27,11 +32,13 @@ class LinkRates {
   }
   // By the link's pace, which has also kept the default class waiting for `default_waited`.
   void note_limited(Duration waited, Duration default_waited, Instant now);
-  void note_limited_by_own_pace(TrafficClass traffic_class, Duration waited, Instant now) {
-    controller_of(traffic_class).note_limited(waited, now);
-  }
+  void note_limited_by_own_pace(TrafficClass traffic_class, Duration waited, Instant now);
   void note_pause();
   void note_busy_host(Instant now);
+  // In no silence, and with no socket overflowing. It counts for all workers, since an idle one loses
+  // nothing.
+  void note_dense_loss(Instant now) { last_dense_loss_ = now; }
+  bool has_lately_lost_much(Instant now) const { return now < last_dense_loss_ + kRateMemory; }
   void review(unsigned workers, Instant now);
   // What is sent next tests the link at once, however slow it was found before.
   void lift_pace() {
@@ -44,6 +51,9 @@ class LinkRates {
     std::array<double, kTrafficClasses> own;
   };
   Paces paces() const;
+  // The last class but the default one to have waited for a pace of its own, which may since have been
+  // lifted.
+  ClassPace last_limited() const { return last_limited_; }
 
   // What the link carries, of the present mix of classes, when a class reaches its own rate. 0 if none has
   // one.
@@ -102,6 +112,8 @@ class LinkRates {
 
   RateController link_;
   std::array<Class, kTrafficClasses> classes_;
+  ClassPace last_limited_;
+  Instant last_dense_loss_ = Instant::min();
   Instant reviewed_{};
   Instant set_apart_{};
   // First attempts that the link's controller, and the classes' own, have heard of since `counted_since_`.
