@@ -14,7 +14,7 @@ def test_the_commands_for_converting_leave_none_of_the_routers_routes_or_rules(n
     borders = Borders(network)
 
     def left():
-        listings = borders.hosts["north"].sh("for v in -4 -6; do ip $v rule; ip $v route show table all; done")
+        listings = borders.hosts["north"].sh("for v in -4 -6; do ip $v rule; ip $v route show table 0; done")
         return [line for line in listings.splitlines() if "proto 112" in line]
 
     wait_for(lambda: "10.255.0.2" in dict(borders.installed("north")), "the route to south")
