@@ -59,6 +59,9 @@ def start(make_network):
         for router in FIRST, SECOND:
             upgrade(network, router, patient)
         network.await_igp()
+        for near, far in (FIRST, SECOND), (SECOND, FIRST):  # Linux may tell of a circuit's carrier late.
+            question = f"ip route show {stock.customer_address(stock.CARRIED, far, 0)}/28"
+            wait_for(lambda: network.run_in(near, question), "the IGP's route to the customer")
         wait_for(lambda: is_carried(network), "the capture")
         return network
     return start_with_two_boxes
