@@ -165,6 +165,7 @@ Older entries and the patches in `experiments/` use names that have since change
 
 - [A router's death as one piece of news](accusations.md)
 - [Asking the control thread of a silent neighbour](echoes.md)
+- [A worker that is back from a stall answers at once](overdue-answers.md)
 - [One stage of failure detection, or two](failure-detection.md)
 - [What a false alarm costs](false-alarms.md)
 - [A link that answers nothing is withdrawn within 1.6 s](leaving-a-failed-link.md)

@@ -89,10 +89,18 @@ But a lab's router stands for a whole machine, which does neither, so the gain w
 With echoes the saved schedule 7006076 broke recovery again, over a link that loses 40%. Such a link can lose the request or its echo, so a missing echo proves nothing there, and it now carries no requests.
 The schedule holds with that rule. How the requests led to its loss was not traced, so the rule may have mended only its timing.
 
-## Why echoes are out for now
+## Why echoes are out
 
 The gate of 10,000 drawn schedules allows no downgraded packet in a stable network. With echoes, schedule 7576 had 19, after one false alarm of 3.5 ms on a rough host. With a missed echo no longer a proof, that schedule held and 4939 failed in the same way.
-So the proof is not shown to be the cause. Rough hosts wake up to 20 ms late, and a few such wake-ups in a row may make a silence in any build, about once in 10,000 schedules. Neither alarm was traced further.
-The simulator's routers never report a late worker, so there echoes cost datagrams and excuse nothing. That should be mended first. Until then they are [a patch](../experiments/unfinished/echoes.patch), without the proof, which `fc018ddd` has.
-The runs above had echoes, and so had the last run at 4,200 routers. The cadence and the other changes are in the product.
-With echoes `SlowHub` recovered from its overload in time, and without them it still loses 1%.
+[Both were traced.](overdue-answers.md) The second was a fault of every build, and is mended. The first came from the proof itself, which takes two short stalls for a death.
+
+The proof was what made crashes quick. Without it, three alternating runs of 420 routers showed no gain. Cells are by run, and the first pair had a hypervisor that took 33% and 15%.
+
+| | No echoes | Echoes that only excuse |
+| --- | --- | --- |
+| Crash, median / worst of ten, ms | 118 / 2,068; 52 / 190; 43 / 64 | 92 / 1,969; 47 / 79; 69 / 130 |
+| False alarms | 181; 2; 7 | 6; 1; 7 |
+
+They may help on a host that is short of CPU, but that pair does not show it, since the theft differed. So they stay [a patch](../experiments/unfinished/echoes.patch), in which simulated routers now report a late worker too. It has not been through the gate in that form. `fc018ddd` has the proof.
+The earlier runs on this page had echoes with the proof, and one run at 4,200 routers had echoes. The cadence and the other changes are in the product.
+`SlowHub` once recovered in time with echoes, though they excused nothing in the simulator. It now does so without them.
