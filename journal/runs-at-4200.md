@@ -13,6 +13,8 @@ One machine cannot start 4,200 real routers, and namespaces share one kernel, on
 5. With the table of descriptors enlarged and the reports spaced, what else breaks when machines fail, and can a machine carry the full rate? 160 machines, since 30 of the 120 were still full at times.
 6. With starved routers draining themselves too, does a run hold, and then a second?
 7. The same, once only a router that stands still drains itself, and with three PoPs starved on purpose.
+8. Do the scripts for the next runs cut power, freeze and partition on time? Six machines of two cores and twelve routers answer that, for a hundredth of what a mistake at full size costs.
+9. Does the router without echoes hold, once the hubs have room? `mbit=600` in the list of hosts makes `lab place` give the fullest hubs' machines 2 cores of work and not 3.3. The same 160 machines.
 
 ## Every run
 
