@@ -15,6 +15,7 @@ One machine cannot start 4,200 real routers, and namespaces share one kernel, on
 7. The same, once only a router that stands still drains itself, and with three PoPs starved on purpose.
 8. Do the scripts for the next runs cut power, freeze and partition on time? Six machines of two cores and twelve routers answer that, for a hundredth of what a mistake at full size costs.
 9. Does the router without echoes hold, once the hubs have room? `mbit=600` in the list of hosts makes `lab place` give the fullest hubs' machines 2 cores of work and not 3.3. The same 160 machines.
+10. Why does traffic stay on a PoP that is starved on purpose, and what moves it? Do 1,260 routers hold on this build, and how far does `x24-simulated.toml` get in 64 GB? One machine of 32 cores, since ours was busy.
 
 ## Every run
 
