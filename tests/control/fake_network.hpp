@@ -41,7 +41,7 @@ class FakeNetwork {
     void flush_sends() override {}
     void publish(std::shared_ptr<const ForwardingTable> /*table*/) override {}
     void start_job(std::unique_ptr<PlanJob> next) override { job = std::move(next); }
-    LinkFigures link_figures(PortNumber /*port*/) const override { return {}; }
+    LinkFigures link_figures(PortNumber port) const override { return figures_of(port); }
     bool carries_pulses() const override { return network.carries_pulses; }
     Duration time_of_day(Instant at) const override { return at.time_since_epoch() + clock_lead; }
     Duration workers_lateness() const override { return lateness; }
@@ -83,6 +83,7 @@ class FakeNetwork {
     Duration lateness{};
     bool throttled = false;
     bool has_room = true;
+    std::function<LinkFigures(PortNumber)> figures_of = [](PortNumber) { return LinkFigures{}; };
   };
 
   // Router n has id n + 1, and ports from 1 in the order of `links`. Every cost is 10.

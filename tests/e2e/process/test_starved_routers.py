@@ -1,4 +1,5 @@
 """One router gets a few percent of a core, among others that have all they need (rule L9)."""
+import re
 import sys
 import time
 from pathlib import Path
@@ -100,7 +101,8 @@ def test_traffic_leaves_a_starved_router_for_a_way_with_room(network, mode):
 
     with Starvation(b.router):
         flood(a, z)
-        wait_for(lambda: "(shrunk)" in a.router.log() or DRAINS_ITSELF in b.router.log(), "a verdict")
+        wait_for(lambda: re.search(r"\((shrunk|held_down)\)", a.router.log()) or DRAINS_ITSELF in b.router.log(),
+                 "a verdict")
         wait_for(sheds_nothing_for_three_seconds, "the loss to end")
     assert d.port(z)["counters"]["packets_out"] > 0
     wait_for(lambda: a.router.route_to(z.router) == ["a", "b"], "the link to return")

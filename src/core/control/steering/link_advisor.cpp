@@ -4,6 +4,18 @@
 #include <utility>
 
 namespace plantain {
+namespace {
+
+// Rule L20. A neighbour that hardly gets a turn takes seconds to drain itself, or even to say that it is
+// late. Beats are also missing on a link that is full or loses, and for a moment after a silence.
+bool waits_for_starved_neighbor(const DeliveryLog& log, const Adjacency& adjacency, Instant now) {
+  constexpr std::size_t kSpan = 6;
+  if (!log.covers(1) || !log.is_held_up(kSpan)) return false;
+  return adjacency.is_neighbor_much_later() ||
+         (adjacency.is_neighbor_mute(now) && !log.latest().waits_for_pace && !log.has_repaired(kSpan));
+}
+
+}  // namespace
 
 // Every router pays for every report. Where they share hosts, that work makes more links lose, and report.
 Duration report_gap(std::size_t links_reported, std::size_t routers) {
@@ -32,13 +44,13 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
     if (port.far_end != far_end) port = {far_end};
     const Address link{link_state.settings().id, number};
     if (reads) read(port, *adjacency, link, port.trial.advice().remedy == Remedy::kLastResort, shell, now);
+    const LinkOnMap map{link,  far_end,     adjacency->settings().cost,
+                        graph, owner_sets_, shared_prefixes_.is_current(now)};
+    if (reads && waits_for_starved_neighbor(port.meter.log, *adjacency, now) &&
+        port.trial.may_have_way_round(map, now))
+      adjacency->leave_starved_neighbor(now);
     port.trial.note(
-        {{link, far_end, adjacency->settings().cost, graph, owner_sets_, shared_prefixes_.is_current(now)},
-         port.meter,
-         board_,
-         adjacency->is_held_down(now),
-         adjacency->is_held_for_failure(now)},
-        now);
+        {map, port.meter, board_, adjacency->is_held_down(now), adjacency->is_held_for_failure(now)}, now);
     LinkAdvice advice = port.trial.advice();
     const ShrinkWatch& shrink = port.meter.shrink;
     advice.probe = advice.remedy == Remedy::kNone ? port.teller.probe() : shrink.probe();
