@@ -12,7 +12,7 @@ bool waits_for_starved_neighbor(const DeliveryLog& log, const Adjacency& adjacen
   constexpr std::size_t kSpan = 6;
   if (!log.covers(1) || !log.is_held_up(kSpan)) return false;
   return adjacency.is_neighbor_much_later() ||
-         (adjacency.is_neighbor_mute(now) && !log.latest().waits_for_pace && !log.has_repaired(kSpan));
+         (adjacency.is_neighbor_mute(now) && log.latest().has_busy_host && !log.has_repaired(kSpan));
 }
 
 }  // namespace
@@ -30,9 +30,10 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
   if (std::exchange(next_review_, kNever) == kNever && !reads) return false;
   if (reads) next_reading_ = now + kShortestReadingInterval;
   absl::erase_if(ports_, [&](const auto& entry) { return !link_state.ports().contains(entry.first); });
-  const auto is_troubled = [this](const auto& entry) {
+  const auto is_troubled = [&](const auto& entry) {
     const Port& port = ports_[entry.first];
     return entry.second->status() == LinkStatus::kLossy || port.trial.may_get_bequest() ||
+           waits_for_starved_neighbor(port.meter.log, *entry.second, now) ||
            (port.meter.gauge.readings_with_loss() > 0 && port.meter.seems_shrunk());
   };
   if (std::ranges::any_of(link_state.ports(), is_troubled))
@@ -46,7 +47,7 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
     if (reads) read(port, *adjacency, link, port.trial.advice().remedy == Remedy::kLastResort, shell, now);
     const LinkOnMap map{link,  far_end,     adjacency->settings().cost,
                         graph, owner_sets_, shared_prefixes_.is_current(now)};
-    if (reads && waits_for_starved_neighbor(port.meter.log, *adjacency, now) &&
+    if (reads && map.knows_all_owners && waits_for_starved_neighbor(port.meter.log, *adjacency, now) &&
         port.trial.may_have_way_round(map, now))
       adjacency->leave_starved_neighbor(now);
     port.trial.note(
