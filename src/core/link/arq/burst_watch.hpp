@@ -12,12 +12,17 @@ namespace plantain {
 
 class BurstWatch {
  public:
+  // Small sends are what keeps a worker that is short of CPU behind, and its backlog holds up each trial's
+  // answer. So beside one, bursts are trusted until one is lost.
+  void note_late_end(bool is_late) { has_late_end_ = is_late; }
+
   // How many of those that wait go together next.
   std::size_t take(std::size_t waiting, bool is_repair, Instant now) {
+    if (has_late_end_ && !has_failed_ && !is_repair) return waiting;
     if (waiting <= proved_ || is_repair || now < next_trial_) return std::min(waiting, proved_);
     next_trial_ = now + rest_;
     rest_ = std::min(4 * rest_, kLongestRest);
-    return std::min(waiting, 2 * proved_);
+    return std::min(waiting, (has_failed_ ? kWaryGrowth : kFirstGrowth) * proved_);
   }
 
   void note_accepted(std::size_t count, Instant sent) {
@@ -31,8 +36,10 @@ class BurstWatch {
 
   // As SizeWatch::note_lost(). Returns whether bursts that used to arrive no longer do.
   bool note_lost(std::size_t count, Instant sent, Instant proof, Instant now) {
+    has_failed_ |= count > proved_;
     if (count > proved_ || !losses_.note_lost(count, sent, proof)) return false;
     proved_ = 1;
+    has_failed_ = true;
     gave_up_ = now;
     return true;
   }
@@ -41,8 +48,13 @@ class BurstWatch {
   // Between trials, of which each that fails costs a repair.
   static constexpr Duration kFirstRest = 50ms;
   static constexpr Duration kLongestRest = 60s;
+  // Two trials reach the largest burst. Once one has failed, smaller steps find what passes.
+  static constexpr std::size_t kFirstGrowth = 8;
+  static constexpr std::size_t kWaryGrowth = 2;
 
   std::size_t proved_ = 1;
+  bool has_late_end_ = false;
+  bool has_failed_ = false;
   SizeWatch losses_;
   Instant gave_up_{};
   Instant next_trial_{};
