@@ -153,6 +153,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [Asking the control thread of a silent neighbour](echoes.md)
 - [One stage of failure detection, or two](failure-detection.md)
 - [What a false alarm costs](false-alarms.md)
+- [Two false alarms, 1.4 to 1.8 s apart, can strand a packet](bug-two-false-alarms-strand-a-packet.md)
 - [A link that answers nothing is withdrawn within 1.6 s](leaving-a-failed-link.md)
 - [Stamped packets at a failed link](local-repair.md)
 - [Planned changes that lose nothing](ordered-installs.md)
@@ -488,4 +489,5 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [Three more tests had been eased](bug-three-more-eased-tests.md)
 - [A test of the trail rule rested on two packets](bug-trail-test-rested-on-two-packets.md)
 - [The wire checker blamed routers for going round a router that really stalled](bug-wire-check-blames-routers-for-a-busy-machine.md)
+- [The wire's checker fell behind the format, and its tests could fail by chance](bug-wire-check-failed-by-chance.md)
 - [The wire check blamed a restarted router when its own thread was late](bug-wire-check-mistimes-the-labs-restarts.md)

@@ -1,6 +1,7 @@
 // Rules P2, P4, T4 and O6, on the real views and tables of routers that hear the same news in different
 // orders.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 #include <set>
@@ -141,6 +142,28 @@ Graph graph_of(int routers, const std::vector<std::array<int, 3>>& links) {
       graph.costs.set(graph.shape->edge_at(end), links[i][2]);
   }
   return graph;
+}
+
+// Router 2 has yet to hear of the second alarm, so it explains the packet by the first. Hearing of the second
+// has made router 3 forget the first. See journal/bug-two-false-alarms-strand-a-packet.md.
+TEST(Fallback, StillStrandsAPacketThatOutrunsAnAlarmJustAsAnEarlierOneIsForgotten) {
+  const auto last_router = [](Duration between_alarms) {
+    Listeners net(
+        graph_of(6, {{1, 2, 14}, {2, 3, 1}, {3, 4, 16}, {1, 4, 1}, {4, 5, 17}, {2, 6, 17}, {6, 5, 17}}));
+    const EdgeIndex first = net.graph.shape->edge_at({RouterId{1}, PortNumber{2}});
+    const EdgeIndex second = net.graph.shape->edge_at({RouterId{4}, PortNumber{5}});
+    for (Listener& router : net.all) {
+      router.hear(first, 14 + kSuspectPenalty, kStart);
+      router.hear(first, 14, kStart);
+      router.advance(kStart + between_alarms);
+      if (router.table.self != RouterId{2})
+        router.hear(second, 17 + kSuspectPenalty, kStart + between_alarms);
+    }
+    return net.carry(1, 5).back();
+  };
+  ASSERT_EQ(last_router(1300ms), 5);
+  ASSERT_EQ(last_router(1900ms), 2) << "which holds it until the news comes";
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(last_router(1600ms), 3), "last_router");
 }
 
 // 1-2-3-4-5, with a way from 2 to 4 by 6 and a dear one from 1 to 5.

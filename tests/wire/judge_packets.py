@@ -80,6 +80,12 @@ class Journey:
         seen = {hop.end[0]: hop.end for hop in self.hops}
         return tuple(seen.get(end[0], end) for end in self.path)
 
+    @cached_property
+    def last_seen(self):
+        """On a link, and not yet too late. On a stalling host that can be long after it was sent."""
+        in_time = (hop.time for hop in self.sightings if hop.time < self.sent.time + TOO_LATE_S)
+        return max(in_time, default=self.sent.time)
+
     @property
     def arrived(self):
         return any(first.router == self.sent.destination and first.time < self.sent.time + TOO_LATE_S
@@ -108,7 +114,7 @@ class PacketJudge(Judge):
             self._links_used(journey)
         self._recovery()
         stable = [(state, journey) for journey in self.genuine if journey.hops
-                  and (state := self._judged_state(journey.sent, SPREADING_S))]
+                  and (state := self._judged_state(journey, SPREADING_S))]
         self._stable_routes([each for each in stable if not self.timeline.follows_a_stall(each[1].sent.time)])
         self._steady_flows(stable)
         self._forgetting(stable)
@@ -137,7 +143,7 @@ class PacketJudge(Judge):
     def _owner_of_service(self, journey):
         """The egress that the ingress chose, if it was free to, and otherwise one that it should have."""
         sent, service = journey.sent, -journey.sent.destination
-        state = self.timeline.quiet_state(sent.time, RECOVERY_S, IN_FLIGHT_S)
+        state = self._quiet_state(journey, RECOVERY_S)
         due = state and state.egresses(sent.router, service)
         self.counts["due at a shared or moving prefix"] += bool(due)
         graded = mended_but_graded(self.timeline, self.seen[Graded], sent.time) if due else ()
@@ -205,9 +211,14 @@ class PacketJudge(Judge):
                         and state.connects_cleanly(hop.end[0], hop.egress) and hop.end not in state.impaired:
                     self.verdicts["drained_links_unused"].expect(hop.end in state.clean, hop.end, journey)
 
-    def _judged_state(self, sent, settling):
+    def _quiet_state(self, journey, settling):
+        """The state, unless the next event may have caught the packet on its way."""
+        under_way = max(0, journey.last_seen - journey.sent.time)
+        return self.timeline.quiet_state(journey.sent.time, settling, under_way + IN_FLIGHT_S)
+
+    def _judged_state(self, journey, settling):
         """The quiet state in which this packet had to arrive, if we would have seen it do so."""
-        state = self.timeline.quiet_state(sent.time, settling, IN_FLIGHT_S)
+        sent, state = journey.sent, self._quiet_state(journey, settling)
         if state and state.connects(sent.router, sent.destination) \
                 and self.timeline.sees(sent.destination, sent.time, sent.time + TOO_LATE_S):
             return state
@@ -215,7 +226,7 @@ class PacketJudge(Judge):
     def _recovery(self):
         offered, lost, verdict = Counter(), defaultdict(list), self.verdicts["recovery"]
         for journey in self.genuine:
-            if state := self._judged_state(journey.sent, RECOVERY_S):
+            if state := self._judged_state(journey, RECOVERY_S):
                 offered[state, journey.sent.destination] += 1
                 lost[state, journey.sent.destination] += [journey] * (not journey.arrived)
         for key, count in offered.items():
@@ -262,8 +273,8 @@ class PacketJudge(Judge):
         first, last = {}, {(state, journey.sent.flow): journey for state, journey in stable}
         for journey in self.genuine:
             if journey.hops and journey.hops[0].path_id \
-                    and (state := self._judged_state(journey.sent, BEFORE_FORGETTING_S)) \
-                    and not self._judged_state(journey.sent, SPREADING_S):
+                    and (state := self._judged_state(journey, BEFORE_FORGETTING_S)) \
+                    and not self._judged_state(journey, SPREADING_S):
                 first.setdefault((state, journey.sent.flow), journey)
         for key in first.keys() & last.keys():
             self._expect_one_path("forgetting_moves_no_flow", first[key], last[key])
@@ -313,6 +324,7 @@ class PacketJudge(Judge):
         excused = {self.network.ids[event["router"]] for event in events if event["do"] == "stop"}
         for journey in self.genuine:
             sent = journey.sent
-            if 0 < sent.time < end and excused.isdisjoint((sent.router, sent.destination)) \
+            if 0 < sent.time and journey.last_seen < end \
+                    and excused.isdisjoint((sent.router, sent.destination)) \
                     and self.timeline.sees(sent.destination, sent.time, sent.time + TOO_LATE_S):
                 self.verdicts["planned_changes_lose_nothing"].expect(journey.arrived, journey)

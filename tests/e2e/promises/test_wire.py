@@ -18,7 +18,8 @@ from by_hand import design  # noqa: E402
 from decode import FLOODED, Advert, Alarm, Decoder, Direction, Graded, Repair, Silence  # noqa: E402
 from decode import on_steady_clock  # noqa: E402
 from judge_control import ControlJudge  # noqa: E402
-from judge_packets import awaited_owners, mended_but_graded, was_taken_back_unsent  # noqa: E402
+from judge_packets import Journey, PacketJudge, awaited_owners, mended_but_graded  # noqa: E402
+from judge_packets import was_taken_back_unsent  # noqa: E402
 from merge import gaps_told, played_events, troubles, unplanned_stalls  # noqa: E402
 from obstacle import Obstacle  # noqa: E402
 from restarts import AT_THE_END, MOVING, SHARED, Restarts  # noqa: E402
@@ -287,6 +288,19 @@ def test_a_shorter_prefix_waits_only_for_an_owner_that_a_recent_stop_cut_off(kin
     timeline = Timeline(network, [event | {"at": 1, "until": 1} for event in events], 10, {}, 0)
     sent = SimpleNamespace(time=1 + seconds, router=3, destination=-prefix)
     assert awaited_owners(timeline, timeline.states[-1], sent) == ({30} if is_awaited else set())
+
+
+@pytest.mark.parametrize("sent, seen, violations", [
+    (4.8, [], 1), (4.8, [4.84], 1), (4.8, [4.84, 4.9], 0), (4.8, [5.1], 0), (3.5, [3.6, 5.1], 1)],
+    ids=["never_seen", "long_before", "just_before", "after", "already_too_late"])
+def test_a_loss_is_excused_only_if_the_next_event_found_the_packet_under_way(sent, seen, violations):
+    network = design(Restarts(1, 30, 0.5), ["127.0.0.1"], b"", False)
+    crash = {"do": "crash", "router": "r2", "at": 5, "until": 5}
+    judge = PacketJudge(Timeline(network, [crash], 10, {0: [(0, 10)]}, 0), {})
+    judge.genuine = [Journey(SimpleNamespace(time=sent, router=1, destination=3),
+                             [SimpleNamespace(time=time, end=(1, 1), receiver=2, mark=0) for time in seen])]
+    judge._recovery()
+    assert judge.verdicts["recovery"].violations == violations
 
 
 def test_the_pairs_behind_an_obstacle_are_those_that_paths_obstacles_finds():
