@@ -490,4 +490,5 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [A test of the trail rule rested on two packets](bug-trail-test-rested-on-two-packets.md)
 - [The wire checker blamed routers for going round a router that really stalled](bug-wire-check-blames-routers-for-a-busy-machine.md)
 - [The wire's checker fell behind the format, and its tests could fail by chance](bug-wire-check-failed-by-chance.md)
+- [The checker blamed routers for a diverted packet that the next event caught](bug-checker-blames-a-diverted-packet.md)
 - [The wire check blamed a restarted router when its own thread was late](bug-wire-check-mistimes-the-labs-restarts.md)

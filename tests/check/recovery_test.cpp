@@ -241,6 +241,16 @@ TEST_F(Recovery, ExcusesAPacketWhoseStampedPathTheNextEventBrokeAheadOfIt) {
   EXPECT_EQ(violations(), 1);
 }
 
+TEST_F(Recovery, ExcusesADivertedPacketWhoseOnlyWayOnTheNextEventBroke) {
+  scenario.topology = topology_of("ab ac bd9 cd be9 ed9");
+  between(3950ms, 4s, {.route = "ab", .drop = PacketDrop::kTrail, .held = 100ms});
+  add_event(4s, EventKind::kLinkDown, "bd");
+  EXPECT_EQ(violations(), 0);
+  scenario.events.clear();
+  add_event(4s, EventKind::kLinkDown, "be");
+  EXPECT_EQ(violations(), 1);
+}
+
 TEST_F(Recovery, ExcusesAnUntracedPacketForAsLongAsItsOwnPathTakes) {
   scenario.traffic.probes_traced = 0;
   for (const char* link : {"bd", "cd"}) add_event(1s, EventKind::kImpair, link).extra_delay = 200ms;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/forward/counters.hpp"
+
 namespace plantain {
 namespace {
 
@@ -46,6 +48,18 @@ bool was_overtaken_by_overload(const Timeline& timeline, const Loss& loss) {
   return loss.cause == kLostOnHealthyLink && std::ranges::any_of(soon_after, [](const Change& change) {
            return change.event.kind == EventKind::kOverload && change.event.factor > 1;
          });
+}
+
+// A false alarm can turn a packet to a router whose own route leads back. This is the way on that the packet
+// had from there at `time`, if it was then dropped for its trail.
+LinkPath way_out_of_trap(const Timeline& timeline, const Packet& packet, Duration time) {
+  const auto& hops = packet.journey.hops;
+  if (hops.empty() || hops.back().visit.drop != raw(PacketDrop::kTrail)) return {};
+  Snapshot ahead = timeline.snapshot_at(time);
+  for (const Hop& hop : hops) {
+    if (hop.forwards()) ahead.links[hop.link].failed = true;
+  }
+  return DefaultRoutes(ahead, hops.back().router).route_to(packet.plan.destination);
 }
 
 // While links only fail, or only return, a route that meets none of them at the start or the end never did.
@@ -181,7 +195,7 @@ bool Excuses::were_in_the_way(std::span<const Change> changes, const Packet& pac
       if (std::ranges::any_of(stamped.waypoints, crosses)) return true;
     }
   }
-  return false;
+  return meets_them(way_out_of_trap(evidence_.timeline, packet, changes.front().event.at - 1ns));
 }
 
 const DefaultRoutes& Excuses::routes_from(RouterIndex router, Duration time) {
