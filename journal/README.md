@@ -491,4 +491,5 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [The wire checker blamed routers for going round a router that really stalled](bug-wire-check-blames-routers-for-a-busy-machine.md)
 - [The wire's checker fell behind the format, and its tests could fail by chance](bug-wire-check-failed-by-chance.md)
 - [The checker blamed routers for a diverted packet that the next event caught](bug-checker-blames-a-diverted-packet.md)
+- [Two tests of the report's page rested on a run with no false alarm](bug-page-test-rested-on-a-calm-host.md)
 - [The wire check blamed a restarted router when its own thread was late](bug-wire-check-mistimes-the-labs-restarts.md)

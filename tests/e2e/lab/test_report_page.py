@@ -57,6 +57,14 @@ def page(browser, run):
     assert browser.get_log("browser") == []
 
 
+@pytest.fixture
+def calm_page(page, browser, run, plantain, tmp_path):
+    """Of the same scenario, simulated. Among real routers a false alarm can add a path."""
+    plantain("sim", run[0].with_name("net.toml"), "--html", tmp_path / "page.html")
+    browser.get((tmp_path / "page.html").as_uri())
+    return page
+
+
 def texts(elements):
     return [element.text for element in elements]
 
@@ -127,7 +135,15 @@ def test_a_run_that_never_delivers_enough_says_never(plantain, browser, reposito
     assert "Last change to 99.9% delivery never" in figures
 
 
-def test_picking_a_pair_shows_its_paths_and_legacy_stretches(page):
+def test_it_shows_the_paths_that_real_routers_took(page):
+    for router in (0, 4):
+        page(f'#map [data-router="{router}"]')[0].click()
+    paths = {tuple(texts(path.find_elements(By.CLASS_NAME, "chip"))) for path in page("#paths li")}
+    assert paths >= {("a", "l1", HOSTILE, "z"), ("a", "u", "z")}
+
+
+def test_picking_a_pair_shows_its_paths_and_legacy_stretches(calm_page):
+    page = calm_page
     Select(page("#source")[0]).select_by_visible_text("a")
     Select(page("#destination")[0]).select_by_visible_text("z (2)")
     assert len(page("#paths li")) == 2
@@ -135,7 +151,8 @@ def test_picking_a_pair_shows_its_paths_and_legacy_stretches(page):
     assert (len(page("#map .hop.upgraded")), len(page("#map .hop.legacy"))) == (3, 2)
 
 
-def test_clicking_two_routers_picks_their_pair(page):
+def test_clicking_two_routers_picks_their_pair(calm_page):
+    page = calm_page
     for router in (1, 4):
         page(f'#map [data-router="{router}"]')[0].click()
     assert texts(page("#paths .chip")) == ["l1", HOSTILE, "z"]
