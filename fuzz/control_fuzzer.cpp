@@ -62,11 +62,11 @@ class Router : public ControlShell {
       verdict_ = {.port = session->port, .epoch = session->epoch, .liveness = Liveness::kAlive};
   }
   void start_job(std::unique_ptr<PlanJob> job) override { job_ = std::move(job); }
-  LinkFigures link_figures(PortNumber /*port*/) const override { return {}; }
+  LinkStats link_stats(PortNumber /*port*/) const override { return {}; }
 
   Instant now_{kStart};
   std::unique_ptr<PlanJob> job_;
-  std::optional<LinkVerdict> verdict_;
+  std::optional<LaneStatus> verdict_;
   ControlPlane plane_{{.id = kRouterEnd.router,
                        .name = "a",
                        .ports = {{kRouterEnd.port, kNeighborAddress, kNeighborEnd.port}},

@@ -49,7 +49,7 @@ std::vector<Bytes> seeds() {
       record_of(RecordKind::kIpPacket, RouterId{1}, {}, sample_tcp_packet(IpFamily::kV6, 2, 1));
   const auto rest = static_cast<std::uint16_t>(local.size() - 30);
   return {series_of({segment_of(1, {}, stamped)}),
-          series_of({segment_of(1, {}, detour_of(Detour::Errand::kInquiry, RouterId{3})),
+          series_of({segment_of(1, {}, detour_of(Detour::Errand::kIndirectProbe, RouterId{3})),
                      segment_of(2, {}, detour_of(Detour::Errand::kReport, RouterId{1})),
                      segment_of(3, {}, detour_of(Detour::Errand::kTurnedBack, RouterId{1}))}),
           series_of({segment_of(1, {}, record_of(RecordKind::kProbe, RouterId{4}, {}, probe))}),

@@ -80,7 +80,7 @@ class ForwarderRig : public ForwarderShell, PacketObserver {
     require(segment_size <= kDatagramCapacity, "datagrams fit the link");
     passed_on_ |= is_data(read_header(datagrams).value().kind);
   }
-  void judge(const LinkVerdict& /*verdict*/) override {}
+  void judge(const LaneStatus& /*verdict*/) override {}
 
   void deliver(ByteView packet) override {
     require(ip_packet_size(packet) == packet.size(), "a delivery is exactly one IP packet");

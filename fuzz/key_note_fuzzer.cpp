@@ -41,7 +41,7 @@ class Ends : LinkStateShell {
   void reserve_sequence(Sequence /*limit*/) override {}
   void report(const LinkStateEvent& /*event*/) override {}
   void check_link(PortNumber /*port*/) override {}
-  LinkFigures link_figures(PortNumber /*port*/) const override { return {}; }
+  LinkStats link_stats(PortNumber /*port*/) const override { return {}; }
 
   Instant now_{1h};
   std::uint8_t draws_ = 0;

@@ -29,7 +29,7 @@ bool decode(ByteView input) {
     book.tell({PairBook::Event::Kind::kNote, &peer, {}, {.at = micros(now)}, note});
     for (const auto& [to, reply] : meter.tick(now += 1s, {}))
       require(decode_pair_note(reply).has_value(), "it sends only what it would accept");
-    for (const PairFigures& row : meter.figures(now))
+    for (const PairStats& row : meter.stats(now))
       require(row.total.sent() <= sent && row.delay.value_or(0) >= 0, "its figures are possible");
   }
   return is_well_formed;

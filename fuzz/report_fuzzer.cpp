@@ -51,7 +51,7 @@ class BusyLink : LinkShell {
     links_.take_detoured();
   }
 
-  bool has_repaired() const { return links_.figures(kPort)->events(LinkEvent::kRepairs) > 0; }
+  bool has_repaired() const { return links_.stats(kPort)->events(LinkEvent::kRepairs) > 0; }
 
  private:
   void start_session() {
@@ -124,7 +124,7 @@ class BusyLink : LinkShell {
               "the link sends only what it would accept");
     });
   }
-  void judge(const LinkVerdict& /*verdict*/) override {}
+  void judge(const LaneStatus& /*verdict*/) override {}
 
   CounterSet<DatagramDrop> drops_;
   Counter records_lost_;
@@ -161,9 +161,10 @@ std::vector<Bytes> seeds() {
   Bytes data;
   append(data, std::uint64_t{3}, std::uint32_t{5}, ArrivalTime{20, 1});
   return {
-      series_of({burst, wait, report(Step::kDetouredReport, {.inquiry = Inquiry{1, true}}),
-                 report(Step::kDetouredReport, {.testimony = Testimony{Duration(1h + 8ms).count(), true}}),
-                 wait, gap, wait}),
+      series_of(
+          {burst, wait, report(Step::kDetouredReport, {.indirect_probe = IndirectProbe{1, true}}),
+           report(Step::kDetouredReport, {.indirect_reply = IndirectReply{Duration(1h + 8ms).count(), true}}),
+           wait, gap, wait}),
       series_of(
           {burst, wait, gap, wait, message(Step::kData, kOwnLane, data),
            report(Step::kReport, {Acknowledgement{6}, PollAnswer{first_poll, 1}, Poll{1, 1}, Limits{1, 2}})}),

@@ -75,7 +75,7 @@ struct Node : ForwarderShell {
     });
     copying += Instant::clock::now() - start;
   }
-  void judge(const LinkVerdict& /*verdict*/) override {}
+  void judge(const LaneStatus& /*verdict*/) override {}
   void deliver(ByteView packet) override { delivered.add(packet); }
 
   PairBook pairs{1};

@@ -27,7 +27,7 @@ AdvertContent links_of(int router, std::uint32_t first_cost) {
 }
 
 void run() {
-  Database database;
+  Lsdb database;
   std::vector<RouterId> ids;
   std::vector<Link> links;
   for (int router = 1; router <= kRouters; ++router) {

@@ -10,18 +10,18 @@ namespace {
 void print_each(const std::vector<Outcome>& outcomes, std::uint64_t seed) {
   for (const Outcome& outcome : outcomes) {
     std::cout << seed++;
-    for (const auto& [name, value] : outcome.figures) std::cout << ' ' << name << '=' << value;
+    for (const auto& [name, value] : outcome.stats) std::cout << ' ' << name << '=' << value;
     std::cout << " | " << outcome.story << '\n';
   }
 }
 
 void print_summary(std::vector<Outcome> outcomes) {
-  const auto figures = outcomes.front().figures;
-  for (const auto& figure : figures) {
+  const auto stats = outcomes.front().stats;
+  for (const auto& figure : stats) {
     const std::string& name = figure.first;
-    std::ranges::sort(outcomes, {}, [&](const Outcome& outcome) { return outcome.figures.at(name); });
+    std::ranges::sort(outcomes, {}, [&](const Outcome& outcome) { return outcome.stats.at(name); });
     std::cout << name << ": mean " << sum_of(outcomes, name) / static_cast<double>(outcomes.size())
-              << ", median " << outcomes[outcomes.size() / 2].figures.at(name) << '\n';
+              << ", median " << outcomes[outcomes.size() / 2].stats.at(name) << '\n';
   }
 }
 

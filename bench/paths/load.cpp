@@ -138,12 +138,12 @@ void run(const Options& options) {
   double worst = 0;
   const auto seeds = static_cast<double>(options.seeds);
   for (std::uint64_t seed = 1; seed <= options.seeds; ++seed) {
-    const Figures figures = measure(topology, options, seed);
+    const Figures stats = measure(topology, options, seed);
     for (const auto part :
          {&Figures::median_ms, &Figures::p99_ms, &Figures::busiest, &Figures::top_ten, &Figures::paths}) {
-      mean.*part += figures.*part / seeds;
+      mean.*part += stats.*part / seeds;
     }
-    worst = std::max(worst, figures.busiest);
+    worst = std::max(worst, stats.busiest);
   }
   fmt::print(
       "{:.1f} paths; added delay {:.2f} ms median, {:.2f} p99; against legacy: fullest link {:.2f} "

@@ -26,7 +26,7 @@ struct Surroundings::Border final : LinkStateShell {
   void reserve_sequence(Sequence /*limit*/) override {}
   void report(const LinkStateEvent& /*event*/) override {}
   void check_link(PortNumber port) override { data.check_link(port); }
-  LinkFigures link_figures(PortNumber port) const override { return data.link_figures(port); }
+  LinkStats link_stats(PortNumber port) const override { return data.link_stats(port); }
 
   // The worker needs no routes to answer polls.
   void publish_ports() {
@@ -124,7 +124,7 @@ void Surroundings::take_turn() {
         for (const Advert& advert : std::exchange(border.context.received_adverts, {})) store(advert, source);
       });
     }
-    for (const LinkVerdict& verdict : border.data.take_verdicts())
+    for (const LaneStatus& verdict : border.data.take_verdicts())
       border.ports.at(verdict.port).hear_verdict(verdict, now);
     for (auto& [number, port] : border.ports) {
       if (on_beat) port.run_timers(lateness, now);

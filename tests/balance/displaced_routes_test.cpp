@@ -58,13 +58,13 @@ TEST(DisplacedRoutes, EveryLinkThatGainsRoutesIsAnHeirAndFewOthersAre) {
 TEST(DisplacedRoutes, AWayRoundIsSteeredOnlyByAnUpgradedRouterAndToTheSameOwner) {
   Triangle map;
   const EdgeIndex direct = map.edge(Triangle::kDirect);
-  EXPECT_EQ(way_round(map.graph, direct, {}, kStandbyPenalty), WayRound::kUnsteered);
+  EXPECT_EQ(alternate_path(map.graph, direct, {}, kStandbyPenalty), AlternatePath::kUnsteered);
   map.graph.modes[0] = Mode::kMultipath;
-  EXPECT_EQ(way_round(map.graph, direct, {}, kStandbyPenalty), WayRound::kSteered);
-  EXPECT_EQ(way_round(map.graph, direct, {{RouterId{2}, RouterId{3}}}, kStandbyPenalty),
-            WayRound::kUnsteered);
+  EXPECT_EQ(alternate_path(map.graph, direct, {}, kStandbyPenalty), AlternatePath::kSteered);
+  EXPECT_EQ(alternate_path(map.graph, direct, {{RouterId{2}, RouterId{3}}}, kStandbyPenalty),
+            AlternatePath::kUnsteered);
   map.set_cost(Triangle::kOnward, 10 + kDrainedPenalty);
-  EXPECT_EQ(way_round(map.graph, direct, {}, kStandbyPenalty), WayRound::kNone);
+  EXPECT_EQ(alternate_path(map.graph, direct, {}, kStandbyPenalty), AlternatePath::kNone);
 }
 
 TEST(DisplacedRoutes, LinksShareARouteOnlyIfADefaultOneTakesBoth) {

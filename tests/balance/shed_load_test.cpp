@@ -8,7 +8,7 @@
 namespace plantain {
 namespace {
 
-// Its link has a way round with room, and has never carried more.
+// Its link has an alternate path with room, and has never carried more.
 struct StarvedNeighbor : testing::Test {
   void run(Duration time, double share_shed, bool is_router_late) {
     const double bytes_in_a_reading = flood * 1e6;

@@ -18,12 +18,12 @@ class HostFaults : public testing::Test, public ScriptedRun {
   static constexpr Spell kThroughout{-2s, 9s};
 
   HostFaults() {
-    for (std::size_t host = 0; host < 4; ++host) run.hosts.push_back({host, {host}, {}, {}, HostFigures{}});
+    for (std::size_t host = 0; host < 4; ++host) run.hosts.push_back({host, {host}, {}, {}, HostStats{}});
     for (std::size_t host = 0; host < 4; ++host) all_hear(host, {{host, 0s, kThroughout}});
   }
 
   void hear(std::size_t hearer, std::size_t sender, const std::vector<Contact>& contacts) {
-    std::vector<Contact>& all = run.hosts[hearer].figures.value().contacts;
+    std::vector<Contact>& all = run.hosts[hearer].stats.value().contacts;
     std::erase_if(all, [&](const Contact& contact) { return contact.host == sender; });
     all.insert(all.end(), contacts.begin(), contacts.end());
   }

@@ -108,7 +108,7 @@ TEST_F(Hosts, SavedAndPackedFoldersGiveTheSameReportAsMemory) {
     return fate;
   };
   plantain::Run run = record();
-  run.hosts[2].figures = HostFigures{.started_unconverged = true, .deaths = {{2, "c exited"}}};
+  run.hosts[2].stats = HostStats{.started_unconverged = true, .deaths = {{2, "c exited"}}};
   const Report report = plantain::check(run);
   EXPECT_EQ(report.packets.late, 2);
   EXPECT_EQ(report.packets.misdelivered, 2);
@@ -121,7 +121,7 @@ TEST_F(Hosts, SavedAndPackedFoldersGiveTheSameReportAsMemory) {
 TEST_F(Hosts, ADeclaredCrashExplainsOnlyADeathAtItsTime) {
   outside_events = {{.at = 1s, .kind = EventKind::kCrash, .router = 1}};
   plantain::Run run = record();
-  run.hosts[1].figures = HostFigures{.deaths = {{1, "killed", 900ms, 1150ms}, {1, "crashed", 7s, 7250ms}}};
+  run.hosts[1].stats = HostStats{.deaths = {{1, "killed", 900ms, 1150ms}, {1, "crashed", 7s, 7250ms}}};
   save(run);
   SavedRun saved({scratch.path()});
   saved.run().outside_events = outside_events;

@@ -161,7 +161,7 @@ TEST(Checker, CannotJudgeWhenTheLabReportsAProblemOrALogIsIncomplete) {
   ScriptedRun scripted;
   plantain::Run lagged = scripted.record();
   plantain::Run cut_short = lagged;
-  lagged.hosts[0].figures = HostFigures{.problems = {"the generator fell behind"}};
+  lagged.hosts[0].stats = HostStats{.problems = {"the generator fell behind"}};
   cut_short.hosts[0].logs[0].complete = false;
   EXPECT_EQ(check(lagged).verdict(), Verdict::kNotJudged);
   EXPECT_EQ(check(cut_short).verdict(), Verdict::kNotJudged);
@@ -170,7 +170,7 @@ TEST(Checker, CannotJudgeWhenTheLabReportsAProblemOrALogIsIncomplete) {
 TEST(Checker, FailsARunInWhichARouterDiedUnasked) {
   ScriptedRun scripted;
   plantain::Run run = scripted.record();
-  run.hosts[0].figures = HostFigures{.problems = {"the generator fell behind"}, .deaths = {{1, "b exited"}}};
+  run.hosts[0].stats = HostStats{.problems = {"the generator fell behind"}, .deaths = {{1, "b exited"}}};
   EXPECT_EQ(check(run).verdict(), Verdict::kBroken);
   EXPECT_THAT(summary_text(check(run)), HasSubstr("Died: b exited\nFAILED: a router died."));
   run.outside_events = {{.at = 8s, .kind = EventKind::kCrash, .router = 1}};
@@ -189,7 +189,7 @@ TEST(Checker, CountsTheViolationsThatTheLabsTroubleCannotExplain) {
   const auto verdict_when = [&](bool records_lost) {
     plantain::Run run = scripted.record();
     if (records_lost) run.hosts[0].logs[0].complete = false;
-    run.hosts[0].figures = HostFigures{.problems = {"the generator fell behind"}};
+    run.hosts[0].stats = HostStats{.problems = {"the generator fell behind"}};
     return check(run).verdict();
   };
   scripted.script = [](const PacketPlan& plan, Duration) {

@@ -163,7 +163,7 @@ Run ScriptedRun::record() {
   Run run{scenario, {}, outside_events};
   for (RouterIndex router = 0; router < logs_.size(); ++router) {
     if (run.hosts.empty() || !clock_errors.empty())
-      run.hosts.push_back({.host = router, .zero = clock_at(0s), .figures = HostFigures{}});
+      run.hosts.push_back({.host = router, .zero = clock_at(0s), .stats = HostStats{}});
     Logs& logs = *logs_[router];
     logs.sent.flush();
     HostRun& host = run.hosts.back();

@@ -28,7 +28,7 @@ class Starved : public testing::Test, public ScriptedRun {
   Report check_with(const std::vector<std::size_t>& hosts, const std::vector<Spell>& spells) {
     plantain::Run run = record();
     for (const std::size_t host : hosts)
-      run.hosts[host].figures = HostFigures{.starved = spells, .shortfalls = {"the generators fell behind"}};
+      run.hosts[host].stats = HostStats{.starved = spells, .shortfalls = {"the generators fell behind"}};
     set_starved_hosts_apart(run);
     return plantain::check(run);
   }

@@ -44,7 +44,7 @@ class Accusations : public testing::Test {
   static constexpr RouterId kHub{1};
   Instant now{1h};
   std::uint64_t last_sequence = 0;
-  Database database;
+  Lsdb database;
   GraphBuilder builder{RouterId{4}, database, now};
   GraphPtr graph;
 };

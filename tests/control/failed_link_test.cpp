@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "control/numbered_prefixes.hpp"
-#include "core/control/stop_watch.hpp"
+#include "core/control/shutdown_monitor.hpp"
 
 namespace plantain {
 namespace {
@@ -103,7 +103,7 @@ struct Stopping : testing::TestWithParam<Duration> {
   // Router 1 waits for as long as it may, since transit keeps coming. Returns when it was ordered to stop.
   Instant wait_to_go() {
     const Instant ordered = net.now();
-    StopWatch watch(net[1].settings.timers, ordered);
+    ShutdownMonitor watch(net[1].settings.timers, ordered);
     net[1].plane->announce_stop(watch.longest_wait());
     ForwardCounters transit;
     const auto may_go = [&] {

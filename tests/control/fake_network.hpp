@@ -35,13 +35,13 @@ class FakeNetwork {
     void check_link(PortNumber port) override;
     void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
               std::uint8_t tos) override;
-    void judge(const LinkVerdict& verdict) override {
+    void judge(const LaneStatus& verdict) override {
       if (hears_verdicts) plane->hear_verdict(verdict, network.now_);
     }
     void flush_sends() override {}
     void publish(std::shared_ptr<const ForwardingTable> /*table*/) override {}
     void start_job(std::unique_ptr<PlanJob> next) override { job = std::move(next); }
-    LinkFigures link_figures(PortNumber port) const override { return figures_of(port); }
+    LinkStats link_stats(PortNumber port) const override { return stats_of(port); }
     bool carries_pulses() const override { return network.carries_pulses; }
     Duration time_of_day(Instant at) const override { return at.time_since_epoch() + clock_lead; }
     Duration workers_lateness() const override { return lateness; }
@@ -83,7 +83,7 @@ class FakeNetwork {
     Duration lateness{};
     bool throttled = false;
     bool has_room = true;
-    std::function<LinkFigures(PortNumber)> figures_of = [](PortNumber) { return LinkFigures{}; };
+    std::function<LinkStats(PortNumber)> stats_of = [](PortNumber) { return LinkStats{}; };
   };
 
   // Router n has id n + 1, and ports from 1 in the order of `links`. Every cost is 10.

@@ -51,7 +51,7 @@ class Listener {
   }
 
   ForwardingTable table;
-  OrderedViews views;
+  OrderedFib views;
 
  private:
   void learn(Instant now) {

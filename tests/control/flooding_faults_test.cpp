@@ -111,7 +111,7 @@ TEST(FloodingFaults, TimersThatChangeAtOneEndDropNoLink) {
 }
 
 TEST(Retirement, AReturningRouterIsTakenBackThoughItsLinksComeBeforeItsFirstPart) {
-  Database database;
+  Lsdb database;
   GraphBuilder builder(RouterId{1}, database, Instant{1h});
   Instant now{1h};
   const auto routers_after = [&](AdvertKey key, std::uint64_t sequence, const AdvertContent& content) {

@@ -28,7 +28,7 @@ class GrowingLine : public testing::Test {
 
  private:
   Instant now_{1h};
-  Database database_;
+  Lsdb database_;
   GraphBuilder builder_{RouterId{1}, database_, now_};
   int last_ = 0;
   std::size_t routers_ = 1;
@@ -52,7 +52,7 @@ TEST_F(GrowingLine, ALargeNetworksLastLinksWaitOnlyForALull) {
 }
 
 Cost price_of(std::uint32_t far_cost, LinkCondition far_condition) {
-  Database database;
+  Lsdb database;
   database.store(Advert({RouterId{1}, 0}, {}, {.links = {{PortNumber{1}, {RouterId{2}, PortNumber{1}}, 1}}}));
   database.store(Advert({RouterId{2}, 0}, {},
                         {.links = {{PortNumber{1}, {RouterId{1}, PortNumber{1}}, far_cost, far_condition}}}));
@@ -76,7 +76,7 @@ TEST(GraphBuilder, ARoutersDrainCoversTheLinksOfItsLaterParts) {
   constexpr Address kLeaf{RouterId{1}, PortNumber{1}};
   constexpr Address kHub{RouterId{2}, PortNumber{200}};
   for (const bool drained : {true, false}) {
-    Database database;
+    Lsdb database;
     database.store(Advert({kLeaf.router, 0}, {}, {.links = {{kLeaf.port, kHub, 1}}}));
     database.store(Advert({kHub.router, part_of(kHub.port)}, {}, {.links = {{kHub.port, kLeaf, 1}}}));
     database.store(Advert({kHub.router, 0}, Sequence{1}, {.drained = !drained}));
@@ -89,7 +89,7 @@ TEST(GraphBuilder, ARoutersDrainCoversTheLinksOfItsLaterParts) {
 }
 
 bool misses_an_alarm(std::uint8_t before, std::uint8_t after) {
-  Database database;
+  Lsdb database;
   const auto store = [&](Sequence sequence, std::uint8_t count) {
     database.store(Advert({RouterId{2}, 0}, sequence,
                           {.links = {{PortNumber{1}, {RouterId{1}, PortNumber{1}}, 1}},

@@ -1,8 +1,8 @@
-// Rules L13 and L16. The network carries no detours, so the test itself turns an inquiry back.
+// Rules L13 and L16. The network carries no detours, so the test itself turns an indirect probe back.
 #include <gtest/gtest.h>
 
 #include "control/fake_network.hpp"
-#include "core/linkstate/database.hpp"
+#include "core/linkstate/lsdb.hpp"
 
 namespace plantain {
 namespace {

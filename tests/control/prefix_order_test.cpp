@@ -302,11 +302,11 @@ TEST(Flooding, PrefixesGiveWayToDataThatWaits) {
   net.start_all();
   net[0].settings.prefixes = numbered_prefixes(0, kMany);
   net.apply_settings(0);
-  LinkFigures figures;
-  net[0].figures_of = [&figures](PortNumber) { return figures; };
-  figures.gauges[LinkGauge::kSentBytesPerSecond].set(12'500);
+  LinkStats stats;
+  net[0].stats_of = [&stats](PortNumber) { return stats; };
+  stats.gauges[LinkGauge::kSentBytesPerSecond].set(12'500);
   const auto share_taken_beside = [&](Duration queue) {
-    figures.gauges[LinkGauge::kQueueMicroseconds].set(queue / 1us);
+    stats.gauges[LinkGauge::kQueueMicroseconds].set(queue / 1us);
     const std::uint64_t before = net[0].plane->ports()[0].counters.bytes_sent;
     net.run(1s);
     return static_cast<double>(net[0].plane->ports()[0].counters.bytes_sent - before) / 125'000;

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "control/fake_network.hpp"
-#include "core/linkstate/pulse_watch.hpp"
+#include "core/linkstate/idle_link_monitor.hpp"
 
 namespace plantain {
 namespace {

@@ -67,7 +67,7 @@ TEST_F(StandbyLink, StaysIdleWhenARouterAtItsEndIsDrained) {
 
 TEST(StandbyFeature, CountsOnlyWhileEveryRouterInTheDatabaseHasIt) {
   const Instant now{1h};
-  Database database;
+  Lsdb database;
   GraphBuilder builder(RouterId{1}, database, now);
   std::uint64_t sequence = 0;
   const auto hear = [&](int origin, AdvertContent content, std::uint32_t features) {

@@ -12,21 +12,21 @@ struct StarvedHub : testing::Test {
     net.lose = [this](const Flight& flight) {
       return is_mute && flight.from == 1 && flight.channel != Channel::kData;
     };
-    net[0].figures_of = [this](PortNumber port) { return port == PortNumber{1} ? read() : LinkFigures{}; };
-    net[4].figures_of = [this](PortNumber port) { return port == PortNumber{3} ? read() : LinkFigures{}; };
+    net[0].stats_of = [this](PortNumber port) { return port == PortNumber{1} ? read() : LinkStats{}; };
+    net[4].stats_of = [this](PortNumber port) { return port == PortNumber{3} ? read() : LinkStats{}; };
     net.start_all();
     net.run(3s);
   }
 
-  const LinkFigures& read() {
+  const LinkStats& read() {
     const auto bytes = static_cast<std::uint64_t>((net.now() - std::exchange(last_read, net.now())) / 1us);
     const std::uint64_t arrived = bytes * percent_arriving / 100;
-    figures.events[LinkEvent::kBytesSent].add(bytes);
-    figures.events[LinkEvent::kRepairs].add(needs_repairs ? 1 : 0);
-    figures.gauges[LinkGauge::kDeliveredBytes].add(arrived);
-    figures.gauges[LinkGauge::kUndeliveredBytes].add(bytes - arrived);
-    figures.gauges[LinkGauge::kBusyHosts].set(1);
-    return figures;
+    stats.events[LinkEvent::kBytesSent].add(bytes);
+    stats.events[LinkEvent::kRepairs].add(needs_repairs ? 1 : 0);
+    stats.gauges[LinkGauge::kDeliveredBytes].add(arrived);
+    stats.gauges[LinkGauge::kUndeliveredBytes].add(bytes - arrived);
+    stats.gauges[LinkGauge::kBusyHosts].set(1);
+    return stats;
   }
   bool is_left_within(Duration limit) {
     return net.run_until([&] { return net[0].route_to(4) == 2 && net[4].route_to(0) == 2; }, limit) < limit;
@@ -36,7 +36,7 @@ struct StarvedHub : testing::Test {
   }
 
   FakeNetwork net{6, {{0, 1}, {1, 4}, {0, 2}, {2, 3}, {3, 4}, {4, 5}}};
-  LinkFigures figures;
+  LinkStats stats;
   Instant last_read = net.now();
   unsigned percent_arriving = 100;
   bool is_mute = false;

@@ -77,7 +77,7 @@ TEST(Urgency, WhatChangesForwardingWithoutChangingALinkIsPressing) {
     Bytes value;
     append(value, std::uint16_t{9000});
     content.set_item(type, value);
-    Database database;
+    Lsdb database;
     database.store(Advert(kKey, Sequence{1}, content));
     EXPECT_EQ(Effect::of(Advert(kKey, Sequence{2}, {}), database).urgency(), Urgency::kPressing) << +type;
   }

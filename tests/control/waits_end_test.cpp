@@ -234,7 +234,7 @@ class AnOwnersAdvertisements : public testing::Test {
 
  private:
   Instant now_{1h};
-  Database database_;
+  Lsdb database_;
   std::uint64_t sequence_ = 0;
   std::uint64_t checksum_ = 0;
 

@@ -15,7 +15,7 @@ struct DeafShell : ControlShell {
   void reserve_sequence(Sequence /*limit*/) override {}
   void report(const LinkStateEvent& /*event*/) override {}
   void check_link(PortNumber /*port*/) override {}
-  LinkFigures link_figures(PortNumber /*port*/) const override { return {}; }
+  LinkStats link_stats(PortNumber /*port*/) const override { return {}; }
   void flush_sends() override {}
   void publish(std::shared_ptr<const ForwardingTable> /*table*/) override {}
   void start_job(std::unique_ptr<PlanJob> /*job*/) override {}

@@ -35,7 +35,7 @@ struct Relay : ForwarderShell {
       if (!is_lost) line[raw(link.neighbor) - 1].forwarder.receive(datagram);
     });
   }
-  void judge(const LinkVerdict& /*verdict*/) override {}
+  void judge(const LaneStatus& /*verdict*/) override {}
   void deliver(ByteView /*ip_packet*/) override { ++delivered; }
 
   Forwarder forwarder{{}, *this};

@@ -59,9 +59,9 @@ class LineOfWorkers {
     }
   }
 
-  LinkFigures figures(int id, int port) {
-    LinkFigures total;
-    for (Worker& worker : workers[id]) worker.forwarder.add_link_figures_to(total, PortNumber(port));
+  LinkStats stats(int id, int port) {
+    LinkStats total;
+    for (Worker& worker : workers[id]) worker.forwarder.add_link_stats_to(total, PortNumber(port));
     return total;
   }
 
@@ -83,7 +83,7 @@ class LineOfWorkers {
         if (!line.is_cut) far[lane % far.size()].waiting.emplace_back(datagram.begin(), datagram.end());
       });
     }
-    void judge(const LinkVerdict& verdict) override { line.verdicts.push_back(verdict); }
+    void judge(const LaneStatus& verdict) override { line.verdicts.push_back(verdict); }
     void deliver(ByteView packet) override {
       const auto number = load<std::uint32_t>(packet.last(sizeof line.sent).data());
       EXPECT_LT(std::exchange(line.latest[flow_of(packet).source_port], number), number);
@@ -99,7 +99,7 @@ class LineOfWorkers {
   std::map<int, std::deque<Worker>> workers;
   std::map<std::pair<int, int>, std::set<unsigned>> lanes_used;
   std::map<std::uint16_t, std::uint32_t> latest;
-  std::vector<LinkVerdict> verdicts;
+  std::vector<LaneStatus> verdicts;
   std::uint32_t sent = 0;
   std::uint32_t delivered = 0;
   bool is_cut = false;
@@ -146,7 +146,7 @@ TEST(Lanes, EveryWorkerOnTheWayGetsFlowsAndEachStaysInOrder) {
       for (const auto& worker : line.workers[id])
         EXPECT_GT(worker.received(id - 1) * counts[id - 1], line.sent / 3);
       EXPECT_EQ((line.lanes_used[{id - 1, id}]), (line.lanes_used[{id, id - 1}]));
-      EXPECT_GT(line.figures(id - 1, id).gauges(LinkGauge::kDeliveredBytes), line.sent * 100);
+      EXPECT_GT(line.stats(id - 1, id).gauges(LinkGauge::kDeliveredBytes), line.sent * 100);
     }
   }
 }
@@ -177,12 +177,12 @@ TEST(Lanes, ShareOnePaceAndLoseNothingWithinIt) {
   }
   line.run_for(20ms);
   EXPECT_EQ(line.delivered, line.sent);
-  const std::uint64_t before = line.figures(1, 2).events(LinkEvent::kBytesSent);
+  const std::uint64_t before = line.stats(1, 2).events(LinkEvent::kBytesSent);
   for (std::uint16_t flow = 0; flow < 4000; ++flow) {
     line.send(flow % 64, IPPROTO_TCP, 900);
     line.run_for(250us);
   }
-  EXPECT_NEAR(line.figures(1, 2).events(LinkEvent::kBytesSent) - before, kCapacity, kCapacity / 20);
+  EXPECT_NEAR(line.stats(1, 2).events(LinkEvent::kBytesSent) - before, kCapacity, kCapacity / 20);
 }
 
 TEST(Lanes, AllGiveBackWhatTheyHoldWhenTheSessionEnds) {
@@ -203,7 +203,7 @@ TEST(Lanes, EachJudgesTheLink) {
   line.is_cut = true;
   line.run_for(500ms);
   std::set<unsigned> judges;
-  for (const LinkVerdict& verdict : line.verdicts) {
+  for (const LaneStatus& verdict : line.verdicts) {
     EXPECT_EQ(verdict.workers, 4);
     if (verdict.port == PortNumber{2} && verdict.liveness >= Liveness::kSilent) judges.insert(verdict.worker);
   }

@@ -79,15 +79,15 @@ struct Pairs : testing::Test {
     }
   }
 
-  PairFigures figures(TrafficClass traffic_class = TrafficClass::kDefault) {
-    for (const PairFigures& row : edges[1]->meter->figures(network.now() + edges[1]->lead)) {
+  PairStats stats(TrafficClass traffic_class = TrafficClass::kDefault) {
+    for (const PairStats& row : edges[1]->meter->stats(network.now() + edges[1]->lead)) {
       if (row.to == RouterId{3} && row.traffic_class == traffic_class) return row;
     }
     return {};
   }
 
   void expect_exact(TrafficClass traffic_class = TrafficClass::kDefault) {
-    const PacketFates fates = figures(traffic_class).total;
+    const PacketFates fates = stats(traffic_class).total;
     EXPECT_EQ(fates.sent(), offered[raw(traffic_class)]);
     EXPECT_EQ(fates.lost, offered[raw(traffic_class)] - arrived[raw(traffic_class)]);
     EXPECT_EQ(fates.unknown, 0);
@@ -117,7 +117,7 @@ TEST_F(Pairs, EachClassIsCountedAndTimedWithinTenSecondsAndThenNotesStop) {
   pass(PairMeter::kMostBehind);
   for (const TrafficClass each : {TrafficClass::kDefault, TrafficClass::kExpedited}) {
     expect_exact(each);
-    EXPECT_NEAR(figures(each).delay.value_or(0), 0.010, 1e-4);
+    EXPECT_NEAR(stats(each).delay.value_or(0), 0.010, 1e-4);
   }
   notes = 0;
   pass(20s);
@@ -130,7 +130,7 @@ TEST_F(Pairs, ClocksThatDisagreeAndPacketsThatAreAlikeGiveTheSameDelay) {
   are_alike = true;
   for (int round = 0; round < 4; ++round) {
     pass(7s, 1);
-    EXPECT_NEAR(figures().delay.value_or(0), 0.010, 1e-4);
+    EXPECT_NEAR(stats().delay.value_or(0), 0.010, 1e-4);
   }
 }
 
@@ -138,8 +138,8 @@ TEST_F(Pairs, AFullLinkShowsAsLossAndDelayInItsClassAlone) {
   for (const int full : {1, 2}) {
     narrow(full, 250'000.0 / full);
     for (int i = 0; i < 150; ++i) offer(kVoice), pass(100ms, 4);
-    EXPECT_GT(figures().latest.lost, figures().latest.sent() / 4);
-    EXPECT_GT(figures().delay.value_or(0), figures(TrafficClass::kExpedited).delay.value_or(1) + 0.005);
+    EXPECT_GT(stats().latest.lost, stats().latest.sent() / 4);
+    EXPECT_GT(stats().delay.value_or(0), stats(TrafficClass::kExpedited).delay.value_or(1) + 0.005);
     pass(PairMeter::kMostBehind);
     expect_exact();
     expect_exact(TrafficClass::kExpedited);
@@ -149,13 +149,13 @@ TEST_F(Pairs, AFullLinkShowsAsLossAndDelayInItsClassAlone) {
 TEST_F(Pairs, PacketsThatAreAlikeAreTimedThroughLoss) {
   narrow(2, 125'000);
   pass(30s, 3);
-  const double delay = figures().delay.value_or(0);
+  const double delay = stats().delay.value_or(0);
   EXPECT_GT(delay, 0.015);
   are_alike = true;
   pass(12s, 3);
   for (int round = 0; round < 8; ++round) {
     pass(4s, 3);
-    EXPECT_NEAR(figures().delay.value_or(0), delay, delay / 2);
+    EXPECT_NEAR(stats().delay.value_or(0), delay, delay / 2);
   }
 }
 
@@ -166,14 +166,14 @@ TEST_F(Pairs, CutsAndLostNotesOnlyDelayTheCount) {
     network.is_cut = [=](int from, int to) { return fault < 2 && unsigned(from + to) == 3 + 2 * fault; };
     set_reach(1, 3, fault != 2);
     pass(kLink * (random() % 800), static_cast<int>(random() % 3));
-    EXPECT_LE(figures().total.lost, offered[0] - arrived[0]);
-    EXPECT_LE(figures().total.delivered, arrived[0]);
+    EXPECT_LE(stats().total.lost, offered[0] - arrived[0]);
+    EXPECT_LE(stats().total.delivered, arrived[0]);
   }
   network.is_cut = [](int, int) { return false; };
   is_note_lost = [] { return false; };
   set_reach(1, 3, true);
   pass(20s);
-  EXPECT_GT(figures().total.lost, 1000);
+  EXPECT_GT(stats().total.lost, 1000);
   expect_exact();
 }
 
@@ -188,16 +188,16 @@ TEST_F(Pairs, WhatIsRefusedForAnEgressOutOfReachIsLostWithoutItsWord) {
 
 TEST_F(Pairs, AnEgressThatRestartsLeavesOnlyWhatItHadNotToldUnknown) {
   for (const Duration life : {1000ms, 9000ms, 10'500ms}) {
-    const PacketFates before = figures().total;
+    const PacketFates before = stats().total;
     pass(life, 1);
     start(3);
     pass(12s, 1);
     pass(PairMeter::kMostBehind);
-    EXPECT_EQ(figures().total.sent(), offered[0]);
-    EXPECT_EQ(figures().total.lost, 0);
-    EXPECT_GT(figures().total.unknown, before.unknown);
-    EXPECT_LE(figures().total.unknown, before.unknown + 7s / kLink);
-    EXPECT_FALSE(figures().total.is_loss_known());
+    EXPECT_EQ(stats().total.sent(), offered[0]);
+    EXPECT_EQ(stats().total.lost, 0);
+    EXPECT_GT(stats().total.unknown, before.unknown);
+    EXPECT_LE(stats().total.unknown, before.unknown + 7s / kLink);
+    EXPECT_FALSE(stats().total.is_loss_known());
   }
 }
 
@@ -208,7 +208,7 @@ TEST_F(Pairs, AnEgressThatRestartsBetweenPacketsLeavesNothingUnknown) {
     pass(PairMeter::kMostBehind);
     start(3);
   }
-  EXPECT_GT(figures().total.lost, 0);
+  EXPECT_GT(stats().total.lost, 0);
   expect_exact();
 }
 
@@ -225,7 +225,7 @@ TEST_F(Pairs, AnIngressThatRestartsIsNotCreditedWithItsLastLifesPackets) {
     pass(PairMeter::kMostBehind);
     if (is_seen) expect_exact();
   }
-  const PacketFates fates = figures().total;
+  const PacketFates fates = stats().total;
   EXPECT_EQ(fates.sent(), offered[0]);
   EXPECT_TRUE(fates.unknown > 0 && fates.lost > 0 && fates.delivered > 0);
   EXPECT_LE(fates.delivered, arrived[0]);
@@ -237,13 +237,13 @@ TEST_F(Pairs, AnEgressThatCountsNothingIsNotAskedUntilItIsUpgraded) {
   pass(9s, 1);
   pass(5s);
   EXPECT_EQ(notes, 0);
-  EXPECT_EQ(figures().total.unknown, offered[0]);
-  EXPECT_EQ(figures().delay, std::nullopt);
+  EXPECT_EQ(stats().total.unknown, offered[0]);
+  EXPECT_EQ(stats().delay, std::nullopt);
   egress_counts = true;
   start(3);
   pass(20s, 1);
-  EXPECT_EQ(figures().total.lost, 0);
-  EXPECT_EQ(figures().latest.delivered, figures().latest.sent());
+  EXPECT_EQ(stats().total.lost, 0);
+  EXPECT_EQ(stats().latest.delivered, stats().latest.sent());
 }
 
 TEST_F(Pairs, AFrameCountsAsItsSegmentsWhereverItIsCut) {
@@ -273,7 +273,7 @@ TEST_F(Pairs, AFrameCountsAsItsSegmentsWhereverItIsCut) {
     pass(PairMeter::kMostBehind);
     EXPECT_GT(network.frames_delivered, 150);
     expect_exact();
-    EXPECT_NEAR(figures().delay.value_or(0), 0.010, 1e-4);
+    EXPECT_NEAR(stats().delay.value_or(0), 0.010, 1e-4);
   }
 }
 
@@ -311,8 +311,8 @@ struct ManyPairs : testing::Test {
   }
 
   std::ptrdiff_t pairs_with(std::uint64_t delivered) const {
-    return std::ranges::count(meter.figures(now), delivered,
-                              [](const PairFigures& row) { return row.total.delivered; });
+    return std::ranges::count(meter.stats(now), delivered,
+                              [](const PairStats& row) { return row.total.delivered; });
   }
 
   Instant now{1h};

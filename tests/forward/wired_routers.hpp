@@ -138,7 +138,7 @@ class WiredRouters {
         queue.push_back({raw(link.neighbor), {datagram.begin(), datagram.end()}, tos});
       });
     }
-    void judge(const LinkVerdict& /*verdict*/) override {}
+    void judge(const LaneStatus& /*verdict*/) override {}
     void deliver(ByteView packet) override {
       network.deliveries.push_back({id, {packet.begin(), packet.end()}, network.last_mark_});
     }

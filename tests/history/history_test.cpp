@@ -61,7 +61,7 @@ struct Past : testing::Test {
   Instant now{1h};
   Instant asked{};
   History history{RouterId{1}, now};
-  Database database;
+  Lsdb database;
   std::map<RouterId, std::uint64_t> sequences;
   Graph graph{std::make_shared<GraphShape>(std::vector{kHull.router, kYork.router},
                                            std::vector<Link>{{kHull, kYork}}),

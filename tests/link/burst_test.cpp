@@ -104,7 +104,7 @@ TEST(Bursts, DoNotWaitForTheAnswersOfALateEnd) {
 }
 
 TEST(Bursts, DoubleOnceATrialHasFailed) {
-  BurstWatch watch;
+  BurstLossDetector watch;
   Instant now(1h);
   watch.note_lost(watch.take(64, false, now), now, now + 1ms, now + 5ms);
   now += 1s;
@@ -115,7 +115,7 @@ TEST(Bursts, DoubleOnceATrialHasFailed) {
 }
 
 TEST(Bursts, GrowEightfoldWithEachThatArrivesAndOutlastRandomLoss) {
-  BurstWatch watch;
+  BurstLossDetector watch;
   Instant now(1h);
   for (std::size_t count = 8; count <= 64; count *= 8) {
     ASSERT_EQ(watch.take(64, false, now), count);

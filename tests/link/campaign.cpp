@@ -129,7 +129,7 @@ class Story {
 };
 
 bool is_misjudged(const TwoEnds::End& end) {
-  std::map<unsigned, LinkVerdict> by_worker;
+  std::map<unsigned, LaneStatus> by_worker;
   for (const auto& [time, verdict] : end.verdicts) by_worker[verdict.worker] = verdict;
   return std::ranges::any_of(by_worker, [](const auto& each) {
     return each.second.liveness != Liveness::kAlive || each.second.loss_grade != 0;

@@ -160,8 +160,8 @@ TEST(Congestion, VoicePassesAFullLinksQueue) {
 
 TEST(Congestion, AnIdleWorkerWaitsBehindAnothersQueueButNotOnceItIsOvertaken) {
   LinkSession::Shared shared;
-  SilenceWatch busy;
-  SilenceWatch idle;
+  SilenceDetector busy;
+  SilenceDetector idle;
   const Instant start(1h);
   for (Duration sent = 10ms; sent < 50ms; sent += 3ms) idle.note_sent(start + sent);
   const auto is_suspect_after_answer = [&](Duration sent, Duration now) {

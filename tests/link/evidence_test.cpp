@@ -12,8 +12,8 @@ unsigned grade(const TwoEnds& pair) { return pair.ends[0].verdict().loss_grade; 
 
 bool carries_data(ByteView datagram) { return is_data(load<DatagramHeader>(datagram.data()).kind); }
 
-// Traffic is offered only while the link is clean, as if there were a way round. Returns how often it came
-// back.
+// Traffic is offered only while the link is clean, as if there were an alternate path. Returns how often it
+// came back.
 int returns_within(TwoEnds& pair, Duration time) {
   int returns = 0;
   for (const Instant end = pair.now + time; pair.now < end;) {

@@ -12,7 +12,7 @@ TEST(FullLinkTiming, ASurgeIntoAQueueTeachesTheRateInTimeForPrices) {
     pair.set_both({.delay = 10ms, .mbps = 5, .queue = queue});
     settle(pair);
     play(pair, {{8}}, 800ms);
-    EXPECT_NEAR(pair.ends[0].links.figures(kPort)->rate(0) * 8e-6, 5, 0.3) << queue / 1ms;
+    EXPECT_NEAR(pair.ends[0].links.stats(kPort)->rate(0) * 8e-6, 5, 0.3) << queue / 1ms;
   }
 }
 
@@ -58,7 +58,7 @@ TEST(FullLinkTiming, ProvesTheRateBehindAFloodedPolicerOnTheLongestLink) {
   pair.set_both({.delay = 300ms, .mbps = 50, .queue = 0ms, .bucket_bytes = 1'250'000});
   settle(pair);
   play(pair, {{200}}, 10s);
-  const double learnt_mbps = pair.ends[0].links.figures(kPort)->rate(0) * 8e-6;
+  const double learnt_mbps = pair.ends[0].links.stats(kPort)->rate(0) * 8e-6;
   EXPECT_NEAR(learnt_mbps, 50, 5);
 }
 

@@ -1,7 +1,7 @@
 // Rules L3 to L5: a sound link stays in however full it is, a bad one does not hide, and each says why.
 #include <gmock/gmock.h>
 
-#include "core/linkstate/link_standing.hpp"
+#include "core/linkstate/flap_damping.hpp"
 #include "link/suites.hpp"
 
 namespace plantain {
@@ -134,7 +134,7 @@ struct Standing : testing::Test {
   }
 
   TwoEnds pair;
-  LinkStanding standing;
+  FlapDamping standing;
 };
 
 TEST_F(Standing, ALinkThatLosesOnlyUnderTrafficStaysOutLongerEachTime) {
@@ -149,7 +149,7 @@ TEST_F(Standing, ALinkThatLosesOnlyUnderTrafficStaysOutLongerEachTime) {
 }
 
 TEST(Relapse, CostsNoMoreForEarlierFailures) {
-  LinkStanding standing;
+  FlapDamping standing;
   Instant now{1h};
   for (int failure = 0; failure < 4; ++failure) standing.note_failure(now += 1s);
   for (const unsigned grade : {3, 0, 3, 0})

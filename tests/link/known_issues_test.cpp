@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "core/linkstate/link_standing.hpp"
+#include "core/linkstate/flap_damping.hpp"
 #include "link/flows.hpp"
 
 namespace plantain {
@@ -22,7 +22,7 @@ TEST(Repair, StillFallsBehindOnAFastLinkThatLosesHalf) {
 
 // Flows are owed a link 5 s after its mend.
 TEST(Grades, StillKeepAMendedLinkOutAfterRelapses) {
-  LinkStanding standing;
+  FlapDamping standing;
   Instant now{1h};
   for (const unsigned grade : {3, 0, 3, 0, 3, 0}) {
     while (standing.is_held_down(now)) now += 100ms;

@@ -103,7 +103,8 @@ TEST_F(SlowNeighbor, ThatOnlyOverflowsIsSparedNothing) {
 }
 
 TEST(Grant, BindsAFloodOfAnyKindAndEndsUnlessItIsRenewed) {
-  for (const Minorities::Kind kind : {Minorities::kVoice, Minorities::kTcp, Minorities::kOther}) {
+  for (const ProtectedTraffic::Kind kind :
+       {ProtectedTraffic::kVoice, ProtectedTraffic::kTcp, ProtectedTraffic::kOther}) {
     Grantee grantee;
     Instant now(1h);
     grantee.hear(1'000'000, now);

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <random>
 
-#include "core/link/queue/light_flows.hpp"
+#include "core/link/queue/sparse_flows.hpp"
 
 namespace plantain {
 namespace {
@@ -13,7 +13,7 @@ namespace {
 // It sends one packet in each millisecond.
 class GuardedQueue {
  public:
-  // Returns how many packets are dropped. So many in ten are of light flows.
+  // Returns how many packets are dropped. So many in ten are of sparse flows.
   int offer(double load, Duration time, int light_in_ten = 0) {
     int dropped = 0;
     for (const Instant end = now_ + time; now_ < end; now_ += 1ms) {
@@ -40,7 +40,7 @@ class GuardedQueue {
   static constexpr std::size_t kPacket = 1000;
 
   Pie pie_;
-  LightShare share_;
+  SparseShare share_;
   std::uint64_t sent_ = 0;
   Instant now_{1h};
   std::size_t queued_ = 0;
@@ -59,7 +59,7 @@ TEST(Pie, AFloodThatHasGoneCostsTheNextSmallExcessNothing) {
 // Of an excess of 1,000 packets, the queue may keep five targets and what is owed.
 constexpr int kLeastDropped = 1000 - 120 - 8;
 
-TEST(Pie, SparesLightFlowsAndDropsFromTheOthers) {
+TEST(Pie, SparesSparseFlowsAndDropsFromTheOthers) {
   GuardedQueue queue;
   const int dropped = queue.offer(1.2, 5s, 1);
   EXPECT_GE(dropped, kLeastDropped);
@@ -68,7 +68,7 @@ TEST(Pie, SparesLightFlowsAndDropsFromTheOthers) {
 }
 
 // As after an overshoot of TCP.
-TEST(Pie, SparesLightFlowsWhileItDropsAllOthers) {
+TEST(Pie, SparesSparseFlowsWhileItDropsAllOthers) {
   GuardedQueue queue;
   queue.offer(0.9, 100ms);
   queue.gather(500);
@@ -76,7 +76,7 @@ TEST(Pie, SparesLightFlowsWhileItDropsAllOthers) {
   EXPECT_EQ(queue.light_dropped, 0);
 }
 
-TEST(Pie, DropsAsEverWhereMostPacketsAreOfLightFlows) {
+TEST(Pie, DropsAsEverWhereMostPacketsAreOfSparseFlows) {
   for (const int light_in_ten : {7, 9, 10}) {
     GuardedQueue queue;
     const int dropped = queue.offer(1.2, 5s, light_in_ten);

@@ -189,7 +189,7 @@ TEST(Rate, AClassThatIsFullTellsTheBalancerWhatTheLinkCarries) {
   TwoEnds pair;
   tell_capacity(pair.ends[0], 100);
   pair.ends[0].fibre.class_mbps[raw(TrafficClass::kAssured)] = 2;
-  const auto known_mbps = [&] { return pair.ends[0].links.figures(kPort)->rate(100) * 8e-6; };
+  const auto known_mbps = [&] { return pair.ends[0].links.stats(kPort)->rate(100) * 8e-6; };
   play(pair, {{8}, {.mbps = 8, .tos = outer_tos(TrafficClass::kAssured)}}, 4s);
   EXPECT_NEAR(known_mbps(), 11, 3);
   play(pair, {{8}}, 3s);

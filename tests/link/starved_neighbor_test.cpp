@@ -1,5 +1,5 @@
 // Rules L9, B6 and B7 together: a real link to a neighbour that is short of CPU, with its grants and its
-// probes, and a way round that has room.
+// probes, and an alternate path that has room.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -26,7 +26,7 @@ struct LinkToAStarvedRouter {
       pair.offer(is_left() ? 0 : mbps, 100ms, 1200, 0, [&] {
         if (pair.ends[1].last_wait > 100ms) pair.ends[1].links.note_behind();
       });
-      LinkReading reading = reading_of(*sender.links.figures(kPort), 0);
+      LinkReading reading = reading_of(*sender.links.stats(kPort), 0);
       load.add_to(reading, shed(), is_sender_late);
       if (std::exchange(probes_passed, reading.probes_passed) < reading.probes_passed)
         shrink.note_probe_passed();

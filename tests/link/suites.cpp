@@ -29,7 +29,7 @@ bool has_verdict(const TwoEnds::End& end, Is is) {
 }
 
 bool was_graded(const TwoEnds::End& end) {
-  return has_verdict(end, [](const LinkVerdict& verdict) { return verdict.loss_grade > 0; });
+  return has_verdict(end, [](const LaneStatus& verdict) { return verdict.loss_grade > 0; });
 }
 
 // Each end's first.
@@ -47,7 +47,7 @@ std::string tell_grades(const TwoEnds& pair) {
 }
 
 bool was_silent(const TwoEnds::End& end) {
-  return has_verdict(end, [](const LinkVerdict& verdict) { return verdict.liveness >= Liveness::kSilent; });
+  return has_verdict(end, [](const LaneStatus& verdict) { return verdict.liveness >= Liveness::kSilent; });
 }
 
 // Plays a full link for `time`. `use` is what arrives within a second, of the most that could.
@@ -125,7 +125,7 @@ Outcome play_full_link(std::uint64_t seed) {
         << " told=" << is_told << " stalls=" << stalls << " back=" << has_traffic_back
         << " workers=" << pair.ends[0].workers.size();
   Outcome outcome{measure_full_link(pair, flows, 8s, 0.93), story.str() + tell_grades(pair)};
-  outcome.figures["rate_unknown_s"] = unknown_for / 1.0s;
+  outcome.stats["rate_unknown_s"] = unknown_for / 1.0s;
   return outcome;
 }
 
@@ -207,7 +207,7 @@ std::vector<Outcome> play_seeds(Suite suite, std::uint64_t first, std::size_t co
 
 double sum_of(const std::vector<Outcome>& outcomes, const std::string& figure) {
   double sum = 0;
-  for (const Outcome& outcome : outcomes) sum += outcome.figures.at(figure);
+  for (const Outcome& outcome : outcomes) sum += outcome.stats.at(figure);
   return sum;
 }
 

@@ -10,7 +10,7 @@
 namespace plantain {
 
 struct Outcome {
-  std::map<std::string, double> figures;  // 0 or 1 for what happens or does not.
+  std::map<std::string, double> stats;  // 0 or 1 for what happens or does not.
   std::string story;
 };
 

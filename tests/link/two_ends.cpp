@@ -55,9 +55,9 @@ void TwoEnds::End::install() {
   for (Links& worker : workers) worker.install(RouterId(index_ + 1), {{}, terms});
 }
 
-LinkFigures TwoEnds::End::figures() const {
-  LinkFigures total;
-  for (const Links& worker : workers) total.add(*worker.figures(kPort));
+LinkStats TwoEnds::End::stats() const {
+  LinkStats total;
+  for (const Links& worker : workers) total.add(*worker.stats(kPort));
   return total;
 }
 

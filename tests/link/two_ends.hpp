@@ -92,24 +92,24 @@ class TwoEnds {
     Duration time_to_read{};  // One datagram.
     Duration last_wait{};
     Duration clock_lead{};  // Its clock is this far ahead.
-    std::vector<std::pair<Instant, LinkVerdict>> verdicts;
+    std::vector<std::pair<Instant, LaneStatus>> verdicts;
     Bytes last_sent;
 
     void install();
     void use_key(std::uint8_t id);
     DataLink& link() { return *links.at(kPort); }
-    const LinkVerdict& verdict() const { return verdicts.back().second; }
-    std::uint64_t count(LinkEvent event) const { return figures().events(event); }
-    std::uint64_t gauge(LinkGauge gauge) const { return figures().gauges(gauge); }
+    const LaneStatus& verdict() const { return verdicts.back().second; }
+    std::uint64_t count(LinkEvent event) const { return stats().events(event); }
+    std::uint64_t gauge(LinkGauge gauge) const { return stats().gauges(gauge); }
 
    private:
     Links& make_workers(unsigned count, StrandUse strands);
-    LinkFigures figures() const;
+    LinkStats stats() const;
     void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,
               std::uint8_t tos) override;
     void send_by(Strand strand, const LinkSession& link, ByteView datagrams, std::size_t segment_size,
                  std::uint8_t tos) override;
-    void judge(const LinkVerdict& verdict) override { verdicts.emplace_back(pair_.now, verdict); }
+    void judge(const LaneStatus& verdict) override { verdicts.emplace_back(pair_.now, verdict); }
 
     TwoEnds& pair_;
     int index_;

@@ -15,7 +15,7 @@ class UnderChurn : public testing::Test {
   UnderChurn() {
     for (std::size_t id = 1; id <= kRouters; ++id)
       database_.store(Advert({RouterId(id), 0}, Sequence{1}, {}));
-    flooder_.on_summary({}, Database{});
+    flooder_.on_summary({}, Lsdb{});
     send();
     summarized.clear();
   }
@@ -46,7 +46,7 @@ class UnderChurn : public testing::Test {
     }
   }
 
-  Database database_;
+  Lsdb database_;
   Flooder flooder_{15ms, 2ms};
   Instant now_{1h};
   std::uint64_t sequence_ = 1;

@@ -44,9 +44,9 @@ TEST(HostLoad, IsStarvedWhileHalfOfItsTimeIsStolen) {
 }
 
 TEST(HostLoad, ReportsTheBusiestSecond) {
-  HostFigures figures;
-  after({100, 50, 50, 50, 50, 100}).add_figures(figures);
-  EXPECT_THAT(figures.more, testing::Contains(testing::Pair("host_busy_share_max", 0.5)));
+  HostStats stats;
+  after({100, 50, 50, 50, 50, 100}).add_stats(stats);
+  EXPECT_THAT(stats.more, testing::Contains(testing::Pair("host_busy_share_max", 0.5)));
 }
 
 TEST(HostLoad, ReadsTimesThatAdvance) {

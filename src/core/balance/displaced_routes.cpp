@@ -96,20 +96,21 @@ bool may_inherit(const Graph& graph, EdgeIndex left, Cost left_cost, const Owner
          std::ranges::binary_search(ways_to_owners(without, left, left_cost, sets, kSuspectPenalty), other);
 }
 
-WayRound way_round(const Graph& graph, EdgeIndex edge, const OwnerSets& sets, Cost limit) {
+AlternatePath alternate_path(const Graph& graph, EdgeIndex edge, const OwnerSets& sets, Cost limit) {
   const GraphShape& shape = *graph.shape;
   Graph without = graph;
   without.costs.set(edge, kUnusable);
-  if (!ways_to_owners(without, edge, graph.costs[edge], sets, limit).empty()) return WayRound::kUnsteered;
+  if (!ways_to_owners(without, edge, graph.costs[edge], sets, limit).empty())
+    return AlternatePath::kUnsteered;
   const Edge& ends = shape.edges()[edge];
   const RouteTree tree(without, ends.from);
-  if (tree[ends.to].distance >= limit) return WayRound::kNone;
+  if (tree[ends.to].distance >= limit) return AlternatePath::kNone;
   NodeIndex fork = ends.from;
   for (const EdgeIndex hop : tree.route_to(shape, ends.to)) {
     const NodeIndex router = shape.edges()[hop].from;
     if (std::ranges::count(RouteTree(graph, router).route_to(shape, ends.to), edge) > 0) fork = router;
   }
-  return graph.modes[fork] == Mode::kLegacy ? WayRound::kUnsteered : WayRound::kSteered;
+  return graph.modes[fork] == Mode::kLegacy ? AlternatePath::kUnsteered : AlternatePath::kSteered;
 }
 
 bool share_a_route(const Graph& graph, EdgeIndex one, EdgeIndex other) {

@@ -15,14 +15,14 @@ using OwnerSets = absl::btree_set<std::vector<RouterId>>;  // Each owns a prefix
 // owner. To be sure of the opposite would take a tree for each router.
 bool may_inherit(const Graph& graph, EdgeIndex left, Cost left_cost, const OwnerSets& sets, EdgeIndex other);
 
-enum class WayRound : std::uint8_t {
+enum class AlternatePath : std::uint8_t {
   kNone,
   kSteered,    // An upgraded router stands where it forks, and can divide the traffic by prices.
   kUnsteered,  // It forks at a legacy router, or leads to another owner.
 };
 
 // Of those of the edge's own router that cost less than `limit`.
-WayRound way_round(const Graph& graph, EdgeIndex edge, const OwnerSets& sets, Cost limit);
+AlternatePath alternate_path(const Graph& graph, EdgeIndex edge, const OwnerSets& sets, Cost limit);
 
 // Whether some default route takes both links, in these directions.
 bool share_a_route(const Graph& graph, EdgeIndex one, EdgeIndex other);

@@ -182,7 +182,7 @@ bool FlowPlacer::is_due(const Flow& flow, const FlowOutlook& outlook, Move::Reas
   return habit.moves_at <= now;
 }
 
-// Prices find the cheapest ways round, which may all be too thin.
+// Prices find the cheapest alternate paths, which may all be too thin.
 void FlowPlacer::ask_for_way(const Flow& flow, const FlowOutlook& outlook, const SteeringContext& context,
                              Instant now) {
   Habit& habit = habits_.at(flow.key);

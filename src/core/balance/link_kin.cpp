@@ -29,7 +29,7 @@ void LinkKin::follow_bequest(const LinkOnMap& map, Instant overflow_began, Insta
     // What it used to cost is no longer flooded, and the least cost rules out fewest.
     if (time <= overflow_began + kShortestReadingInterval && link != map.link && map.is_out(link) &&
         may_inherit(graph, graph.shape->edge_at(link), 1, map.owner_sets, map.edge()) &&
-        way_round(graph, map.edge(), map.owner_sets, kDearerCost) == WayRound::kUnsteered) {
+        alternate_path(graph, map.edge(), map.owner_sets, kDearerCost) == AlternatePath::kUnsteered) {
       bequeather_ = link;
     }
   }
@@ -55,17 +55,17 @@ bool LinkKin::is_in_series(const LinkOnMap& map, Address other) {
 }
 
 // Owners come and go with no change of cost.
-bool LinkKin::may_have_way_round(const LinkOnMap& map, Instant now) {
+bool LinkKin::may_have_alternate_path(const LinkOnMap& map, Instant now) {
   if (now >= lacks_way_until_ && map.knows_all_owners && map.edge() != kNoEdge &&
-      way_round(map.graph, map.edge(), map.owner_sets, kSuspectPenalty) == WayRound::kNone)
+      alternate_path(map.graph, map.edge(), map.owner_sets, kSuspectPenalty) == AlternatePath::kNone)
     lacks_way_until_ = now + 500ms;
   return now >= lacks_way_until_;
 }
 
 bool LinkKin::is_steered(const LinkOnMap& map) {
   if (!is_steered_) {
-    is_steered_ = map.edge() != kNoEdge &&
-                  way_round(map.graph, map.edge(), map.owner_sets, kStandbyPenalty) == WayRound::kSteered;
+    is_steered_ = map.edge() != kNoEdge && alternate_path(map.graph, map.edge(), map.owner_sets,
+                                                          kStandbyPenalty) == AlternatePath::kSteered;
   }
   return *is_steered_;
 }

@@ -41,7 +41,7 @@ class LinkKin {
   // Whether `other` can have got its traffic, or with `both_ways` that of the other direction.
   bool is_heir(const LinkOnMap& map, Address other, bool both_ways);
   bool is_in_series(const LinkOnMap& map, Address other);
-  bool may_have_way_round(const LinkOnMap& map, Instant now);
+  bool may_have_alternate_path(const LinkOnMap& map, Instant now);
   // An upgraded router stands where its way round forks, and may relieve it by prices.
   bool is_steered(const LinkOnMap& map);
   // It has overflowed with the traffic of a link that is still out, and has a way round of its own.

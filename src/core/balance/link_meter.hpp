@@ -1,8 +1,8 @@
 // All that is measured of one direction of a link.
 #pragma once
 
+#include "core/balance/degradation_detector.hpp"
 #include "core/balance/loss_gauge.hpp"
-#include "core/balance/shrink_watch.hpp"
 
 namespace plantain {
 
@@ -24,7 +24,7 @@ struct LinkMeter {
 
   DeliveryLog log;
   LossGauge gauge;
-  ShrinkWatch shrink;
+  DegradationDetector shrink;
 };
 
 }  // namespace plantain

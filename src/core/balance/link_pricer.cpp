@@ -236,9 +236,9 @@ bool LinkPricer::step(LinkLoad load, double queued_seconds, bool is_hemmed_in, I
   const double error = rises ? std::max(std::log(load.share / highest_aim()), kBandAbove)
                              : std::log(std::max(load.share, 0.01) / load_aimed_at(price()));
   adapt(error, now);
-  // Where every way round is dear too, others' rises hide the answer to this link's. If all took that for a
-  // need of more gain, they would race. Load that has come back shows the same, where a way that seems free
-  // is of no use to the sources.
+  // Where every alternate path is dear too, others' rises hide the answer to this link's. If all took that
+  // for a need of more gain, they would race. Load that has come back shows the same, where a way that seems
+  // free is of no use to the sources.
   const bool has_come_back = rises && was_contested && !stays_pressed_;
   if ((has_rival || has_come_back) && std::min(error, last_error_) < 2 * std::log(kUrgentLoad))
     gain_ = std::min(gain_, kFirstGain);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/base/time.hpp"
-#include "core/link/base/link_figures.hpp"
+#include "core/link/base/link_stats.hpp"
 
 namespace plantain {
 
@@ -33,28 +33,28 @@ struct LinkReading {
   std::uint64_t probes_failed = 0;
 };
 
-inline LinkReading reading_of(const LinkFigures& figures, double capacity_mbps) {
-  const auto refused = static_cast<double>(figures.events(LinkEvent::kBytesRefused));
-  const auto queued = static_cast<double>(figures.gauges(LinkGauge::kQueuedBytes));
-  return {.offered_bytes = static_cast<double>(figures.events(LinkEvent::kBytesSent)) + queued + refused,
+inline LinkReading reading_of(const LinkStats& stats, double capacity_mbps) {
+  const auto refused = static_cast<double>(stats.events(LinkEvent::kBytesRefused));
+  const auto queued = static_cast<double>(stats.gauges(LinkGauge::kQueuedBytes));
+  return {.offered_bytes = static_cast<double>(stats.events(LinkEvent::kBytesSent)) + queued + refused,
           .refused_bytes = refused,
-          .expedited_refusals = static_cast<double>(figures.gauges(LinkGauge::kExpeditedRefusals)),
-          .assured_refusals = static_cast<double>(figures.gauges(LinkGauge::kAssuredRefusals)),
-          .expedited_bytes = static_cast<double>(figures.gauges(LinkGauge::kExpeditedBytes)),
-          .assured_bytes = static_cast<double>(figures.gauges(LinkGauge::kAssuredBytes)),
-          .rate = figures.rate(capacity_mbps),
+          .expedited_refusals = static_cast<double>(stats.gauges(LinkGauge::kExpeditedRefusals)),
+          .assured_refusals = static_cast<double>(stats.gauges(LinkGauge::kAssuredRefusals)),
+          .expedited_bytes = static_cast<double>(stats.gauges(LinkGauge::kExpeditedBytes)),
+          .assured_bytes = static_cast<double>(stats.gauges(LinkGauge::kAssuredBytes)),
+          .rate = stats.rate(capacity_mbps),
           .queued_bytes = queued,
-          .delivered_bytes = static_cast<double>(figures.gauges(LinkGauge::kDeliveredBytes)),
-          .undelivered_bytes = static_cast<double>(figures.gauges(LinkGauge::kUndeliveredBytes)),
-          .received_bytes = static_cast<double>(figures.gauges(LinkGauge::kReceivedBytes)),
-          .repairs = static_cast<double>(figures.events(LinkEvent::kRepairs)),
+          .delivered_bytes = static_cast<double>(stats.gauges(LinkGauge::kDeliveredBytes)),
+          .undelivered_bytes = static_cast<double>(stats.gauges(LinkGauge::kUndeliveredBytes)),
+          .received_bytes = static_cast<double>(stats.gauges(LinkGauge::kReceivedBytes)),
+          .repairs = static_cast<double>(stats.events(LinkEvent::kRepairs)),
           .stated_rate = capacity_mbps * 1e6 / 8,
-          .has_busy_host = figures.gauges(LinkGauge::kBusyHosts) > 0,
-          .waits_for_pace = figures.gauges(LinkGauge::kPacedBytes) > 0,
-          .waits_for_class_pace = figures.gauges(LinkGauge::kClassPacedBytes) > 0,
-          .round_trip = 1us * figures.gauges(LinkGauge::kRoundTripMicroseconds),
-          .probes_passed = figures.events(LinkEvent::kProbesPassed),
-          .probes_failed = figures.events(LinkEvent::kProbesFailed)};
+          .has_busy_host = stats.gauges(LinkGauge::kBusyHosts) > 0,
+          .waits_for_pace = stats.gauges(LinkGauge::kPacedBytes) > 0,
+          .waits_for_class_pace = stats.gauges(LinkGauge::kClassPacedBytes) > 0,
+          .round_trip = 1us * stats.gauges(LinkGauge::kRoundTripMicroseconds),
+          .probes_passed = stats.events(LinkEvent::kProbesPassed),
+          .probes_failed = stats.events(LinkEvent::kProbesFailed)};
 }
 
 }  // namespace plantain

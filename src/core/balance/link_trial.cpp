@@ -182,7 +182,7 @@ void LinkTrial::consider_leaving(const Scene& scene, Instant now) {
   if (need_ && !ends_need(scene, lost, now)) return;
   // A last resort moves the other direction too.
   if (has_cause && (scene.meter.gauge.is_harmful() || is_other_end_unaware(scene, now) ||
-                    kin_.may_have_way_round(scene.map, now)))
+                    kin_.may_have_alternate_path(scene.map, now)))
     return leave(scene, std::move(series.lost), now);
   if (!is_faulty && lost == 0) need_.reset();
 }
@@ -238,7 +238,7 @@ bool LinkTrial::ends_need(const Scene& scene, double lost, Instant now) {
 void LinkTrial::leave(const Scene& scene, Losses lost_in_series, Instant now) {
   const bool undoes = is_return_on_trial(now);
   if (undoes && need_->is_to_share) next_sharing_ = now + kLongestWait;
-  ShrinkWatch& shrink = scene.meter.shrink;
+  DegradationDetector& shrink = scene.meter.shrink;
   const LossGauge& gauge = scene.meter.gauge;
   Carriage before = gauge.present();
   // Leaving for a slight grade must not hide that it has shrunk.

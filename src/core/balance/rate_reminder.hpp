@@ -2,7 +2,7 @@
 // and could not tell that the link has shrunk (rule B6).
 #pragma once
 
-#include "core/balance/shrink_watch.hpp"
+#include "core/balance/degradation_detector.hpp"
 #include "core/wire/overrun_report.hpp"
 
 namespace plantain {

@@ -5,18 +5,18 @@
 #include "core/balance/bundle_prices.hpp"
 #include "core/balance/load_reporter.hpp"
 #include "core/control/prefixes/prefix_keeper.hpp"
-#include "core/control/prefixes/start_watch.hpp"
+#include "core/control/prefixes/startup_monitor.hpp"
 #include "core/control/self_drain.hpp"
 #include "core/control/steering/bundle_keeper.hpp"
 #include "core/control/steering/link_advisor.hpp"
 #include "core/control/steering/own_paths.hpp"
-#include "core/control/topology/doubt_list.hpp"
 #include "core/control/topology/failure_list.hpp"
 #include "core/control/topology/graph_builder.hpp"
 #include "core/control/topology/limit_keeper.hpp"
-#include "core/control/topology/ordered_views.hpp"
+#include "core/control/topology/ordered_fib.hpp"
 #include "core/control/topology/risk_alarm.hpp"
 #include "core/control/topology/route_keeper.hpp"
+#include "core/control/topology/unconfirmed_failures.hpp"
 #include "core/linkstate/link_state.hpp"
 #include "core/policy/delay_reporter.hpp"
 #include "core/wire/features.hpp"
@@ -68,7 +68,7 @@ struct ControlPlane::Parts {
 
   std::optional<LinkReading> reading_to_price(const PortSettings& port) {
     if (advisor.is_last_resort(port.number)) return std::nullopt;
-    LinkReading reading = reading_of(shell.link_figures(port.number), port.capacity_mbps);
+    LinkReading reading = reading_of(shell.link_stats(port.number), port.capacity_mbps);
     reading.is_lossy = advisor.is_out_for_loss(port.number);
     for (const GraphPtr& graph : {views.latest(), views.settled()}) {
       const EdgeIndex edge = graph->shape->edge_at({table->self, port.number});
@@ -83,12 +83,12 @@ struct ControlPlane::Parts {
     const auto read_port = [this](const PortSettings& port) { return reading_to_price(port); };
     const bool has_loads = load.advance(link_state.settings(), *views.latest(), read_port, now);
     const auto round_trip = [this](PortNumber port) {
-      return reading_of(shell.link_figures(port), 0).round_trip;
+      return reading_of(shell.link_stats(port), 0).round_trip;
     };
     const bool has_delays = own_delays.advance(link_state.settings(), delays.are_wanted(), round_trip, now);
     link_state.measure_delays(delays.are_wanted());
     const bool has_weights = bundles.weigh(
-        link_state.settings(), [this](PortNumber port) { return shell.link_figures(port); }, now);
+        link_state.settings(), [this](PortNumber port) { return shell.link_stats(port); }, now);
     if (!has_loads && !has_news && !has_delays && !has_weights && !has_moves_to_report()) return;
     AdvertContent content = encode_load_report(load.report());
     add_overrun_report(content, advisor.report());
@@ -188,15 +188,15 @@ struct ControlPlane::Parts {
   ControlShell& shell;
   LinkState link_state;
   GraphBuilder builder;
-  OrderedViews views;
+  OrderedFib views;
   RouteKeeper routes;
   BundleKeeper bundles;
   FailureList failures;
-  DoubtList doubts;
+  UnconfirmedFailures doubts;
   bool doubts_cut_off = false;  // Perhaps.
   PrefixKeeper prefixes;
   LimitKeeper limits{link_state.settings().id};
-  StartWatch start;
+  StartupMonitor start;
   SelfDrain self_drain;
   std::shared_ptr<const ForwardingTable> table;
   Instant started;
@@ -229,7 +229,7 @@ void ControlPlane::set_carrier(PortNumber port, bool present, Instant now) {
   parts_->link_state.set_carrier(port, present, now);
 }
 
-void ControlPlane::hear_verdict(const LinkVerdict& verdict, Instant now) {
+void ControlPlane::hear_verdict(const LaneStatus& verdict, Instant now) {
   parts_->link_state.hear_verdict(verdict, now);
 }
 
@@ -286,7 +286,7 @@ void ControlPlane::advance(Instant now) {
     parts.routes.learn(graph, repriced, parts.builder.take_missed_alarms(), now);
   }
   parts.doubts.advance(now);
-  const OrderedViews::Moves moves = parts.views.advance(settings().timers, parts.link_state.is_stub(), now);
+  const OrderedFib::Moves moves = parts.views.advance(settings().timers, parts.link_state.is_stub(), now);
   const bool has_changed_reach = parts.routes.follow(parts.views, moves, now);
   const auto last_resort_to = [&routes = *parts.routes.table()](RouterId router) {
     const bool is_nearly_cut_off = reaches(routes, router) && routes[raw(router)].distance >= kSuspectPenalty;
@@ -335,7 +335,7 @@ std::vector<PortNumber> ControlPlane::ports_last_drained() const {
   return numbers;
 }
 
-const Database& ControlPlane::database() const { return parts_->link_state.database(); }
+const Lsdb& ControlPlane::database() const { return parts_->link_state.database(); }
 
 void ControlPlane::for_each_advert(const std::function<void(const Advert&)>& visit) const {
   for (const auto& [key, advert] : parts_->link_state.database().adverts()) visit(advert);

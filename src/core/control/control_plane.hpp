@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "core/forward/forwarding_table.hpp"
-#include "core/link/base/link_figures.hpp"
-#include "core/link/base/link_verdict.hpp"
+#include "core/link/base/lane_status.hpp"
+#include "core/link/base/link_stats.hpp"
 #include "core/linkstate/port_report.hpp"
 #include "core/linkstate/prefix_set.hpp"
 #include "core/linkstate/settings.hpp"
@@ -19,7 +19,7 @@
 
 namespace plantain {
 
-class Database;
+class Lsdb;
 
 class ControlShell : public LinkStateShell {
  public:
@@ -50,7 +50,7 @@ class ControlPlane {
   // The part of advance() that next_look() is for. Whatever else pulses bring can wait for the next beat.
   void look_for_pulses(Instant now);
   void set_carrier(PortNumber port, bool present, Instant now);
-  void hear_verdict(const LinkVerdict& verdict, Instant now);
+  void hear_verdict(const LaneStatus& verdict, Instant now);
   // Anything but the id and the mode may change. Costs and drains are set this way too.
   void reconfigure(RouterSettings settings, PathSettings paths, Instant now);
   void finish_job(std::unique_ptr<PlanJob> job);
@@ -82,7 +82,7 @@ class ControlPlane {
   std::vector<PortReport> ports() const;
   // Those that were drained in their last session, as far as the neighbours have said.
   std::vector<PortNumber> ports_last_drained() const;
-  const Database& database() const;
+  const Lsdb& database() const;
   void for_each_advert(const std::function<void(const Advert&)>& visit) const;
   // The prices of this router's links.
   LoadReport load_report() const;

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "core/forward/traffic_notes.hpp"
-#include "core/link/base/link_figures.hpp"
+#include "core/link/base/link_stats.hpp"
 
 namespace plantain {
 

@@ -271,7 +271,7 @@ class Forwarder::Engine {
   }
 
   Duration round_trip_by(PortNumber port) const {
-    return 1us * links_.figures(port)->gauges(LinkGauge::kRoundTripMicroseconds);
+    return 1us * links_.stats(port)->gauges(LinkGauge::kRoundTripMicroseconds);
   }
 
   // Rule P3. Short links are not counted, so the n-th may take only an n-th of what the first may.
@@ -707,7 +707,7 @@ class Forwarder::Engine {
   ClassQueue* queue_for_fragment(DataLink& link, Record& record, std::uint8_t tos) {
     const PortNumber port = link.session().port;
     const double capacity = (*table_.ports)[raw(port)].capacity;
-    const double rate = links_.figures(port)->rate(capacity == kUnpaced ? 0 : capacity * 8 / 1e6);
+    const double rate = links_.stats(port)->rate(capacity == kUnpaced ? 0 : capacity * 8 / 1e6);
     return fragments_.queue_for(link, rate, record, tos, links_.now());
   }
 
@@ -799,9 +799,9 @@ void Forwarder::limit_segment_size(PortNumber port, std::size_t size) {
 }
 
 const ForwardCounters& Forwarder::counters() const { return engine_->counters(); }
-const LinkFigures* Forwarder::link_figures(PortNumber port) const { return engine_->links().figures(port); }
-void Forwarder::add_link_figures_to(LinkFigures& total, PortNumber port) const {
-  engine_->links().add_figures_to(total, port);
+const LinkStats* Forwarder::link_stats(PortNumber port) const { return engine_->links().stats(port); }
+void Forwarder::add_link_stats_to(LinkStats& total, PortNumber port) const {
+  engine_->links().add_stats_to(total, port);
 }
 
 }  // namespace plantain

@@ -130,9 +130,9 @@ class Forwarder {
 
   const ForwardCounters& counters() const;
   // Of the port's first lane. Null if it never had a session.
-  const LinkFigures* link_figures(PortNumber port) const;
+  const LinkStats* link_stats(PortNumber port) const;
   // Of all its lanes.
-  void add_link_figures_to(LinkFigures& total, PortNumber port) const;
+  void add_link_stats_to(LinkStats& total, PortNumber port) const;
 
  private:
   class Engine;

@@ -17,7 +17,7 @@ bool NextHop::meets_doubt(Record record) {
          path_meets_failure(record.path_id, step.hop, *table_.doubted_links);
 }
 
-// The sooner a packet leaves its path, the more ways round are still clear of its trail.
+// The sooner a packet leaves its path, the more alternate paths are still clear of its trail.
 bool NextHop::path_meets_failure(ByteView path_id, std::size_t hop, const FailedLinks& failed) {
   const GraphShape& shape = *table_.recent_costs->latest->shape;
   if (own_node_ >= shape.node_count() || shape.id_of(own_node_) != table_.self)
@@ -33,7 +33,7 @@ bool NextHop::path_meets_failure(ByteView path_id, std::size_t hop, const Failed
 }
 
 // Without one a packet keeps to its plan: a suspect link still delivers, if it has only stalled.
-bool NextHop::has_way_round(RouterId egress, TrailView visited) {
+bool NextHop::has_alternate_path(RouterId egress, TrailView visited) {
   const RouteTable& routes = *table_.routes;
   if (route_to(egress, visited, routes, next_routers_).port != PortNumber::kNone)
     return routes[raw(egress)].distance < kSuspectPenalty;

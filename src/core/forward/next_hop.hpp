@@ -71,7 +71,7 @@ class NextHop {
     const bool is_blocked =
         port_failed ||
         (table_.steady_routes && path_meets_failure(record.path_id, step.hop, *table_.failed_links));
-    if (is_blocked && has_way_round(record.header.egress, record.trail))
+    if (is_blocked && has_alternate_path(record.header.egress, record.trail))
       return head_for_egress(record, port_failed ? Downgrade::kPortDown : Downgrade::kStretchBlocked);
     step.to.router != RouterId::kNone ? record.address_to(step.to) : complete(record);
     return step.port;
@@ -87,8 +87,9 @@ class NextHop {
   PortNumber follow_stretch(const Record& record) {
     const Address link{record.header.to_router, record.header.to_port};
     const PortNumber port = route_to_link(link, record.trail, table_, next_routers_).port;
-    const bool is_blocked = port == PortNumber::kNone || (meets_failure(link, *table_.failed_links, table_) &&
-                                                          has_way_round(record.header.egress, record.trail));
+    const bool is_blocked =
+        port == PortNumber::kNone || (meets_failure(link, *table_.failed_links, table_) &&
+                                      has_alternate_path(record.header.egress, record.trail));
     return is_blocked ? PortNumber::kNone : port;
   }
 
@@ -102,7 +103,7 @@ class NextHop {
   }
 
   bool path_meets_failure(ByteView path_id, std::size_t hop, const FailedLinks& failed);
-  bool has_way_round(RouterId egress, TrailView visited);
+  bool has_alternate_path(RouterId egress, TrailView visited);
   Decision fall_back(RouterId router, Record& record, Decision present);
   bool has_just_lost_route(RouterId egress) const;
   PortNumber stamp_repair(Record& record);

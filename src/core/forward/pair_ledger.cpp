@@ -34,18 +34,18 @@ std::uint64_t PairLedger::refused(std::size_t index) const {
 
 void PairLedger::Class::add(PacketFates fates) {
   fates.lost += refused_at_close - std::exchange(refused, refused_at_close);
-  figures.total += fates;
-  figures.pending = rise(fates.sent(), figures.pending);
+  stats.total += fates;
+  stats.pending = rise(fates.sent(), stats.pending);
   if (fates.sent() == 0) return;
-  figures.latest = fates;
-  if (fates.delivered == 0) figures.delay.reset();
+  stats.latest = fates;
+  if (fates.delivered == 0) stats.delay.reset();
 }
 
 // Packets that are alike can be told apart by their order if none was lost, and else by their times if the
 // way is shorter than their spacing.
 void PairLedger::Class::match(std::vector<TimedPacket> arrived, const Timing& timing) {
   if (timed.empty()) return;
-  const bool is_lossless = figures.latest.delivered == figures.latest.sent();
+  const bool is_lossless = stats.latest.delivered == stats.latest.sent();
   Delays fresh;
   for (auto left = timed.begin(); left != timed.end(); ++left) {
     const auto is_alike = [&](const TimedPacket& other) { return other.print == left->print; };
@@ -66,16 +66,15 @@ void PairLedger::Class::match(std::vector<TimedPacket> arrived, const Timing& ti
       fresh.count < kEnoughDelays ? Delays{fresh.sum + delays.sum, fresh.count + delays.count} : fresh;
   delays = fresh;
   timed = std::vector<TimedPacket>();
-  figures.delay =
-      all.count > 0 ? std::optional(static_cast<double>(all.sum) / all.count / 1e6) : std::nullopt;
+  stats.delay = all.count > 0 ? std::optional(static_cast<double>(all.sum) / all.count / 1e6) : std::nullopt;
 }
 
 std::uint64_t PairLedger::count_pending(Micros since) {
   std::uint64_t sum = 0;
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
     Class& each = classes_[index];
-    sum += each.figures.pending = refused(index) - each.refused + rise(each.colours[0].sent, sent(index, 0)) +
-                                  rise(each.colours[1].sent, sent(index, 1));
+    sum += each.stats.pending = refused(index) - each.refused + rise(each.colours[0].sent, sent(index, 0)) +
+                                rise(each.colours[1].sent, sent(index, 1));
   }
   if (sum == 0 || oldest_ == kNoTime) oldest_ = sum == 0 ? kNoTime : since;
   return sum;
@@ -189,13 +188,13 @@ void PairLedger::settle(const PairNote& answer, Micros came, Micros wall_lead) {
   count_pending(closed_at_);
 }
 
-void PairLedger::add_figures_to(std::vector<PairFigures>& figures, Micros now) const {
+void PairLedger::add_stats_to(std::vector<PairStats>& stats, Micros now) const {
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
-    PairFigures row = classes_[index].figures;
+    PairStats row = classes_[index].stats;
     row.to = peer_.id;
     row.traffic_class = TrafficClass(index);
     row.behind = row.pending > 0 ? behind(now) : 0ns;
-    if (row.total.sent() + row.pending > 0) figures.push_back(row);
+    if (row.total.sent() + row.pending > 0) stats.push_back(row);
   }
 }
 

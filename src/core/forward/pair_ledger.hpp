@@ -19,7 +19,7 @@ struct PacketFates {
   }
 };
 
-struct PairFigures {
+struct PairStats {
   RouterId to{};
   TrafficClass traffic_class{};
   PacketFates total;
@@ -48,7 +48,7 @@ class PairLedger {
 
   bool is_closed() const { return is_closed_; }
   Duration behind(Micros now) const { return 1us * (now - std::min(oldest_, now)); }
-  void add_figures_to(std::vector<PairFigures>& figures, Micros now) const;
+  void add_stats_to(std::vector<PairStats>& stats, Micros now) const;
 
  private:
   static constexpr Micros kNoTime = INT64_MAX;
@@ -79,7 +79,7 @@ class PairLedger {
     std::uint64_t open_at_close = 0;  // The count of the colour that was then taken up.
     std::vector<TimedPacket> timed;
     Delays delays;  // Of the last block that timed any.
-    PairFigures figures;
+    PairStats stats;
 
     void add(PacketFates fates);
     void match(std::vector<TimedPacket> arrived, const Timing& timing);

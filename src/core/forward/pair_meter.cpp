@@ -141,7 +141,7 @@ void PairMeter::begin_round(Micros now) {
     }
   }
   std::uint64_t packets = 0;
-  for (const PairFigures& row : figures(Instant(1us * now))) packets += row.total.sent() + row.pending;
+  for (const PairStats& row : stats(Instant(1us * now))) packets += row.total.sent() + row.pending;
   const std::uint64_t fresh = packets - std::min(packets, std::exchange(packets_so_far_, packets));
   allowance_ =
       std::min(allowance_, kFreeBlocks) + kFreeBlocks + static_cast<double>(fresh) / kPacketsForABlock;
@@ -176,10 +176,10 @@ bool PairMeter::is_catching_up() const {
   });
 }
 
-std::vector<PairFigures> PairMeter::figures(Instant now) const {
-  std::vector<PairFigures> figures;
-  for (const auto& [router, pair] : pairs_) pair.ledger.add_figures_to(figures, micros(now));
-  return figures;
+std::vector<PairStats> PairMeter::stats(Instant now) const {
+  std::vector<PairStats> stats;
+  for (const auto& [router, pair] : pairs_) pair.ledger.add_stats_to(stats, micros(now));
+  return stats;
 }
 
 }  // namespace plantain

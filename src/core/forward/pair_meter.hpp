@@ -29,7 +29,7 @@ class PairMeter {
   // Settles what has missed its turn, for one egress or all, within about three seconds.
   void catch_up(std::optional<RouterId> egress, Instant now);
   bool is_catching_up() const;
-  std::vector<PairFigures> figures(Instant now) const;
+  std::vector<PairStats> stats(Instant now) const;
 
  private:
   // As an egress.

@@ -13,12 +13,13 @@ void ReportCourier::send(const DetouredReport& report) {
   if (report.link != PortNumber::kNone && table_.recent_costs)
     ways = ways_.round({table_.self, report.link}, table_.recent_costs->latest);
   if (ways.empty()) {
-    if (!report.needs_way_round) originate(report.neighbor, report.datagram, {report.neighbor}, 0);
+    if (!report.needs_alternate_path) originate(report.neighbor, report.datagram, {report.neighbor}, 0);
     return;
   }
-  const Detour::Errand errand = report.inquiry != 0 ? Detour::Errand::kInquiry : Detour::Errand::kReport;
+  const Detour::Errand errand =
+      report.indirect_probe != 0 ? Detour::Errand::kIndirectProbe : Detour::Errand::kReport;
   for (const ReportWay& way : report.takes_several_ways ? ways : ways.first(1))
-    send_by(way, report.neighbor, {errand, report.link, report.inquiry, {}, report.datagram});
+    send_by(way, report.neighbor, {errand, report.link, report.indirect_probe, {}, report.datagram});
 }
 
 void ReportCourier::send_by(const ReportWay& way, RouterId egress, Detour detour) {
@@ -46,7 +47,7 @@ void ReportCourier::carry(Record record) {
   PortNumber port = next_port(record, *detour);
   if (port == PortNumber::kNone) port = next_hop_.decide(record).port;
   leave(record, port);
-  if (detour->errand == Detour::Errand::kInquiry) turn_back_if_lost(record, *detour, port);
+  if (detour->errand == Detour::Errand::kIndirectProbe) turn_back_if_lost(record, *detour, port);
 }
 
 // kNone if the record has strayed from its ports, or they break the trail rule.
@@ -65,12 +66,12 @@ void ReportCourier::deliver(const Detour& detour) {
   if (DataLink* link = links_.at(detour.link)) link->note_turned_back(detour.stamp);
 }
 
-// Rule L12. An earlier inquiry has tried this link, even if no customer has.
-void ReportCourier::turn_back_if_lost(const Record& inquiry, const Detour& detour, PortNumber port) {
-  if (port == PortNumber::kNone || links_.next_routers()[raw(port)] != inquiry.header.egress ||
-      inquiry.trail.hops() == 0 || !table_.recent_costs || !links_.at(port)->has_lost_neighbor())
+// Rule L12. An earlier indirect probe has tried this link, even if no customer has.
+void ReportCourier::turn_back_if_lost(const Record& indirect_probe, const Detour& detour, PortNumber port) {
+  if (port == PortNumber::kNone || links_.next_routers()[raw(port)] != indirect_probe.header.egress ||
+      indirect_probe.trail.hops() == 0 || !table_.recent_costs || !links_.at(port)->has_lost_neighbor())
     return;
-  send_by(way_back(inquiry.trail, *table_.recent_costs->latest->shape), inquiry.trail[0].router,
+  send_by(way_back(indirect_probe.trail, *table_.recent_costs->latest->shape), indirect_probe.trail[0].router,
           {Detour::Errand::kTurnedBack, detour.link, detour.stamp});
 }
 

@@ -26,7 +26,7 @@ class ReportCourier {
   void send_by(const ReportWay& way, RouterId egress, Detour detour);
   PortNumber next_port(const Record& record, const Detour& detour) const;
   void deliver(const Detour& detour);
-  void turn_back_if_lost(const Record& inquiry, const Detour& detour, PortNumber port);
+  void turn_back_if_lost(const Record& indirect_probe, const Detour& detour, PortNumber port);
   void leave(Record& record, PortNumber port);
 
   const ForwardingTable& table_;

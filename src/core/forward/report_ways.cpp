@@ -6,7 +6,8 @@
 namespace plantain {
 namespace {
 
-// Bounds a worker's time in any network. A way round that lies further out is no quicker than the timers.
+// Bounds a worker's time in any network. An alternate path that lies further out is no quicker than the
+// timers.
 constexpr std::size_t kMostRoutersSearched = 512;
 
 using Parents = absl::btree_map<NodeIndex, EdgeIndex>;

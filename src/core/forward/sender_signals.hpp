@@ -11,7 +11,7 @@
 #include "core/forward/ecn.hpp"
 #include "core/forward/tcp_frame.hpp"
 #include "core/forward/tunnels.hpp"
-#include "core/link/queue/minorities.hpp"
+#include "core/link/queue/protected_traffic.hpp"
 
 namespace plantain {
 
@@ -61,10 +61,10 @@ class SenderSignals {
   [[gnu::noinline]] bool is_spared_in_flood(ByteView packet, std::size_t bytes) {
     if (packet.size() < kIpv6HeaderSize) return true;
     const bool is_tcp = holds_tcp(packet);
-    Minorities::Kind kind = Minorities::kind_of(packet, tos_of(packet));
-    if (is_tcp && kind == Minorities::kOther) kind = Minorities::kTcp;
-    minorities_.note_passed(kind, bytes);
-    return (kind == Minorities::kTcp && minorities_.include(kind)) || !slows_its_sender(packet);
+    ProtectedTraffic::Kind kind = ProtectedTraffic::kind_of(packet, tos_of(packet));
+    if (is_tcp && kind == ProtectedTraffic::kOther) kind = ProtectedTraffic::kTcp;
+    protected_traffic_.note_passed(kind, bytes);
+    return (kind == ProtectedTraffic::kTcp && protected_traffic_.include(kind)) || !slows_its_sender(packet);
   }
 
   // The next draw comes early or late, or regular traffic could have all of them fall on the same flow.
@@ -78,7 +78,7 @@ class SenderSignals {
   double owed_ = 0;
   double phase_ = 0;
   bool is_flooded_ = false;
-  Minorities minorities_;
+  ProtectedTraffic protected_traffic_;
 };
 
 }  // namespace plantain

@@ -20,7 +20,7 @@ constexpr std::array kClassesThatMayBeLimited{TrafficClass::kLowerEffort, Traffi
 constexpr int kMostUnheededReports = 3;
 // So that a probe of a fast link does not hold up the worker.
 constexpr int kMostProbesAtOnce = 256;
-// That go over the link ahead of a testimony. One lost datagram must prove nothing.
+// That go over the link ahead of an indirect reply. One lost datagram must prove nothing.
 constexpr int kSignsOfLife = 2;
 
 bool has_sound_place(ByteView body, std::uint64_t counter) {
@@ -53,14 +53,14 @@ Instant DataLink::Lane::report_due() const {
   return due;
 }
 
-DataLink::DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& figures, SendingLane lane)
+DataLink::DataLink(LinkContext& context, const LinkTerms& terms, LinkStats& stats, SendingLane lane)
     : context_(context),
       own_lane_(lane),
-      figures_(figures),
+      stats_(stats),
       monitor_(*terms.session),
       queues_(context, *terms.session, lane.index),
       budget_(*terms.session, lane.count, context.now),
-      bytes_at_review_(figures.events(LinkEvent::kBytesSent)),
+      bytes_at_review_(stats.events(LinkEvent::kBytesSent)),
       last_review_(context.now),
       health_({terms.session->port, terms.session->epoch, lane.index, lane.count}) {
   set_terms(terms);
@@ -86,9 +86,9 @@ void DataLink::set_terms(const LinkTerms& terms) {
 
 void DataLink::retire() {
   finished_at_ = context_.now + kLifetime;
-  const std::uint64_t buffer_bytes = figures_.gauges(LinkGauge::kBufferBytes);
-  figures_.gauges = {};
-  figures_.gauges[LinkGauge::kBufferBytes].set(buffer_bytes);
+  const std::uint64_t buffer_bytes = stats_.gauges(LinkGauge::kBufferBytes);
+  stats_.gauges = {};
+  stats_.gauges[LinkGauge::kBufferBytes].set(buffer_bytes);
   note_new_routes(true);
 }
 
@@ -112,7 +112,7 @@ void DataLink::check() {
   if (rest_.take_missed_pulse(*session_->shared))
     return monitor_.silence.note_sent(context_.now -
                                       (monitor_.silence.overdue_at(context_.now) - context_.now));
-  witness_.note_check(context_.now);
+  indirect_prober_.note_check(context_.now);
   if (!monitor_.is_quiet(context_.now) && budget_.has_room_for_poll(context_.now))
     poll(queues_.of(TrafficClass::kDefault));
 }
@@ -126,7 +126,7 @@ DataLink::Lane& DataLink::lane_of(unsigned number) {
 
 bool DataLink::is_shed(const Record& record, std::uint8_t tos) {
   if (!is_shedding() || record.header.kind != RecordKind::kIpPacket) return false;
-  return !grantee_.admits(Minorities::kind_of(record.payload, tos), record.header.hops,
+  return !grantee_.admits(ProtectedTraffic::kind_of(record.payload, tos), record.header.hops,
                           record.header.size + kTrailHopSize, context_.now);
 }
 
@@ -134,8 +134,8 @@ bool DataLink::is_shed(const Record& record, std::uint8_t tos) {
 bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
   if (is_shed(record, tos)) {
     ++context_.packets_shed;
-    figures_.gauges[LinkGauge::kShedBytes].add(record.header.size);
-    figures_.events[LinkEvent::kQueueDrops].add();
+    stats_.gauges[LinkGauge::kShedBytes].add(record.header.size);
+    stats_.events[LinkEvent::kQueueDrops].add();
     due_ = {};
     return false;
   }
@@ -143,26 +143,26 @@ bool DataLink::may_join(ClassQueue& queue, Record& record, std::uint8_t tos) {
                           queue.large_flows.include(record.payload, context_.now) &&
                           queue.stream.queue_delay(context_.now) > Pie::target_for(kSlowestLink);
   if (!queue.is_guarded && !must_yield) return true;
-  const bool is_light = queue.light_share.fits(
-      queue.light_flows.include(record.payload, queue.stream.queue_delay(context_.now), context_.now),
+  const bool is_sparse = queue.light_share.fits(
+      queue.sparse_flows.include(record.payload, queue.stream.queue_delay(context_.now), context_.now),
       record.header.size, queue.stream.bundler().bytes_closed() - queue.stream.queued_bytes());
-  const QueueVerdict verdict = must_yield || (is_light ? queue.is_closed : queue.is_overfull)
+  const QueueVerdict verdict = must_yield || (is_sparse ? queue.is_closed : queue.is_overfull)
                                    ? QueueVerdict::kDrop
                                    : queue.pie.judge(queue.stream.queued_bytes() + queue.bytes_elsewhere,
-                                                     (tos & kEcnBits) != 0, is_light);
+                                                     (tos & kEcnBits) != 0, is_sparse);
   if (verdict == QueueVerdict::kMark) record.header.flags |= RecordHeader::kCongested;
-  figures_.events[LinkEvent::kQueueMarks].add(verdict == QueueVerdict::kMark);
-  figures_.events[LinkEvent::kQueueDrops].add(verdict == QueueVerdict::kDrop);
+  stats_.events[LinkEvent::kQueueMarks].add(verdict == QueueVerdict::kMark);
+  stats_.events[LinkEvent::kQueueDrops].add(verdict == QueueVerdict::kDrop);
   const bool is_refused = verdict == QueueVerdict::kMark || verdict == QueueVerdict::kDrop;
-  figures_.events[LinkEvent::kBytesRefused].add(is_refused ? record.header.size : 0);
+  stats_.events[LinkEvent::kBytesRefused].add(is_refused ? record.header.size : 0);
   if (verdict == QueueVerdict::kDrop) {
     queue.bytes_refused += record.header.size;
     queue.refused_lately += record.header.size;
   }
   if (queue.traffic_class == TrafficClass::kExpedited)
-    figures_.gauges[LinkGauge::kExpeditedRefusals].add(is_refused ? record.header.size : 0);
+    stats_.gauges[LinkGauge::kExpeditedRefusals].add(is_refused ? record.header.size : 0);
   if (queue.traffic_class == TrafficClass::kAssured)
-    figures_.gauges[LinkGauge::kAssuredRefusals].add(is_refused ? record.header.size : 0);
+    stats_.gauges[LinkGauge::kAssuredRefusals].add(is_refused ? record.header.size : 0);
   due_ = {};
   return verdict != QueueVerdict::kDrop;
 }
@@ -179,10 +179,10 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
   // Beyond a gap it is new, even if it is refused for lack of room for that gap.
   if (delay || gap > 0) monitor_.note_data(gap, context_.now);
   // So is the first that a fence refuses.
-  if (delay || stream.gap_before(counter + 1) > 0) witness_.note_heard(context_.now);
+  if (delay || stream.gap_before(counter + 1) > 0) indirect_prober_.note_heard(context_.now);
   if (!delay) return {DatagramDrop::kReplayed};
   budget_.note_received(datagram.size());
-  figures_.gauges[LinkGauge::kReceivedBytes].add(datagram.size());
+  stats_.gauges[LinkGauge::kReceivedBytes].add(datagram.size());
   rest_.note_busy(*session_->shared, context_.now);
   lane.large_reports = 0;
   lane.grantor.note_read(body.size() - sizeof(DataPrefix));
@@ -194,7 +194,8 @@ DataLink::Admission DataLink::admit_data(const DatagramHeader& header, ByteView 
   if (transmission == Transmission::kRepair) {
     const Duration missed = std::max(stream.missed_by_polls(counter, context_.now), *delay);
     admission.unseen_delay =
-        missed - *delay + witness_.silence_before(context_.now - missed - monitor_.longest_round_trip());
+        missed - *delay +
+        indirect_prober_.silence_before(context_.now - missed - monitor_.longest_round_trip());
   }
 
   if (&lane != lanes_[0].get()) return admission;
@@ -212,7 +213,7 @@ std::uint8_t DataLink::heed_ecn() {
   if (context_.ecn == 0) return 0;
   marks_.note_data(context_.ecn, context_.now);
   if (!is_ecn_signal(context_.ecn) || marks_.trusts_marks(context_.now)) return context_.ecn;
-  figures_.events[LinkEvent::kMarksIgnored].add();
+  stats_.events[LinkEvent::kMarksIgnored].add();
   return 0;
 }
 
@@ -235,13 +236,13 @@ DatagramDrop DataLink::receive_report(const DatagramHeader& header, ByteView dat
   const ClassReport& first = report->front();
   if (!is_detoured) {
     lane.last_direct_received = std::max(lane.last_direct_received, opened.counter);
-    witness_.note_heard(context_.now);
+    indirect_prober_.note_heard(context_.now);
     if (first.grant && &lane == lanes_[0].get()) grantee_.hear(*first.grant, context_.now);
-  } else if (first.inquiry) {
-    lane.inquiry = std::make_unique<LinkReport>(*report);
+  } else if (first.indirect_probe) {
+    lane.indirect_probe = std::make_unique<LinkReport>(*report);
     return DatagramDrop::kNone;
-  } else if (first.testimony && &lane == lanes_[0].get()) {
-    witness_.hear(*first.testimony, monitor_.longest_round_trip(), context_.now);
+  } else if (first.indirect_reply && &lane == lanes_[0].get()) {
+    indirect_prober_.hear(*first.indirect_reply, monitor_.longest_round_trip(), context_.now);
   }
 
   for (std::size_t index = 0; index < kTrafficClasses; ++index) {
@@ -301,7 +302,7 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
   if (is_neighbor_behind() || (lateness_ > 0ns && !monitor_.rate->has_lately_lost_much(now)))
     monitor_.rate->note_busy_host(now);
   budget_.note_delivered(progress.delivery.bytes);
-  figures_.gauges[LinkGauge::kDeliveredBytes].add(progress.delivery.bytes);
+  stats_.gauges[LinkGauge::kDeliveredBytes].add(progress.delivery.bytes);
   const std::uint32_t only_late = queue.stream.note_duplicates(report.duplicates);
   progress.late += only_late;
   progress.delivery.overtaken += only_late;
@@ -320,12 +321,12 @@ void DataLink::take_answers(ClassQueue& queue, const ClassReport& report, bool i
                                           : RateProbe::Outcome::kOpen;
     const bool is_squeezed =
         !ordered_probe_.is_for_limited_class && probed_class_.which != TrafficClass::kDefault;
-    if (probed == RateProbe::Outcome::kFailed) figures_.events[LinkEvent::kProbesFailed].add();
+    if (probed == RateProbe::Outcome::kFailed) stats_.events[LinkEvent::kProbesFailed].add();
     if (probed == RateProbe::Outcome::kPassed && is_squeezed) {
       monitor_.rate->squeezed[raw(probed_class_.which)].forget();
       order_probe(ordered_probe_);
     } else if (probed == RateProbe::Outcome::kPassed) {
-      figures_.events[LinkEvent::kProbesPassed].add();
+      stats_.events[LinkEvent::kProbesPassed].add();
       monitor_.rate->lift_pace();
     }
   }
@@ -353,20 +354,21 @@ Instant DataLink::advance() {
   });
   report_buffers(buffer_bytes);
   if (is_retired()) return due_;
-  figures_.gauges[LinkGauge::kUndeliveredBytes].set(admitted - figures_.gauges(LinkGauge::kDeliveredBytes));
+  stats_.gauges[LinkGauge::kUndeliveredBytes].set(admitted - stats_.gauges(LinkGauge::kDeliveredBytes));
   for (const auto& lane : lanes_) {
-    if (const auto inquiry = std::exchange(lane->inquiry, nullptr)) testify(*lane, *inquiry);
+    if (const auto indirect_probe = std::exchange(lane->indirect_probe, nullptr))
+      reply_to_probe(*lane, *indirect_probe);
   }
   next(probe());
   next(transmit(false));
   queues_.for_each(
       [&](ClassQueue& queue) { next(poll_if_overdue(queue, unanswered[raw(queue.traffic_class)])); });
   next(keep_watch());
-  next(inquire());
+  next(probe_indirectly());
   for (const auto& lane : lanes_) next(send_due_reports(*lane));
 
   const bool is_quiet = monitor_.is_quiet(now);
-  figures_.events[LinkEvent::kQuietSpells].add(is_quiet && !std::exchange(was_quiet_, is_quiet));
+  stats_.events[LinkEvent::kQuietSpells].add(is_quiet && !std::exchange(was_quiet_, is_quiet));
   was_quiet_ = is_quiet;
   judge();
   next(monitor_.next_change(now));
@@ -375,49 +377,51 @@ Instant DataLink::advance() {
 
 void DataLink::judge() {
   const bool has_news = health_.weigh(monitor_.evidence(context_.now));
-  LinkVerdict verdict = health_.verdict();
-  verdict.finding = witness_.finding(context_.now);
+  LaneStatus verdict = health_.verdict();
+  verdict.finding = indirect_prober_.finding(context_.now);
   if (std::exchange(finding_, verdict.finding) != verdict.finding || has_news) context_.shell.judge(verdict);
 }
 
 // Rule L11. Only a deaf neighbour takes up its fence, so a needless one harms no traffic.
-Instant DataLink::inquire() {
+Instant DataLink::probe_indirectly() {
   const Instant now = context_.now;
   Instant quiet_at = is_avoided_ ? kNever : monitor_.in_question_at(now);
   const bool may_be_slow = time_to_send(kUsualDatagram, budget_.rate()) > kAcknowledgementDelay;
   if (may_be_slow && !monitor_.silence.is_prompt())
     quiet_at = std::max(quiet_at, monitor_.silence.quiet_at());
-  witness_.note_heard(session_->shared->heard.load(std::memory_order_relaxed));
-  witness_.note_turned_back(session_->shared->turned_back.load(std::memory_order_relaxed));
+  indirect_prober_.note_heard(session_->shared->heard.load(std::memory_order_relaxed));
+  indirect_prober_.note_turned_back(session_->shared->turned_back.load(std::memory_order_relaxed));
   const auto poll_now = [&] {
     ClassQueue& queue = queues_.of(TrafficClass::kDefault);
     if (!monitor_.is_quiet(now) && budget_.has_room_for_poll(now)) poll(queue);
     return lanes_[0]->last_direct_sent;
   };
-  if (const std::optional<Inquiry> inquiry = witness_.take_inquiry(quiet_at, poll_now, now)) {
-    figures_.events[LinkEvent::kInquiries].add();
-    LinkReport report{{{.inquiry = inquiry}}};
+  if (const std::optional<IndirectProbe> indirect_probe =
+          indirect_prober_.take_probe(quiet_at, poll_now, now)) {
+    stats_.events[LinkEvent::kIndirectProbes].add();
+    LinkReport report{{{.indirect_probe = indirect_probe}}};
     queues_.for_each([&](ClassQueue& queue) {
       if (queue.stream.has_unresolved()) report[raw(queue.traffic_class)].limits = queue.stream.offer_fence();
     });
-    send_detoured(
-        *lanes_[0], report,
-        {.needs_way_round = true, .takes_several_ways = inquiry->is_repeated, .inquiry = inquiry->stamp});
+    send_detoured(*lanes_[0], report,
+                  {.needs_alternate_path = true,
+                   .takes_several_ways = indirect_probe->is_repeated,
+                   .indirect_probe = indirect_probe->stamp});
   }
-  return witness_.next_change(quiet_at, now);
+  return indirect_prober_.next_change(quiet_at, now);
 }
 
 // If only the way here is cut, the signs arrive, and it is for this end to prove that.
-void DataLink::testify(Lane& lane, const LinkReport& asked) {
-  const Inquiry inquiry = asked.front().inquiry.value_or(Inquiry{});
+void DataLink::reply_to_probe(Lane& lane, const LinkReport& asked) {
+  const IndirectProbe indirect_probe = asked.front().indirect_probe.value_or(IndirectProbe{});
   for (int count = 0; count < kSignsOfLife; ++count) {
     LinkReport sign;
     send_report(lane, sign, kControlTos);
   }
-  const Testimony testimony =
-      witness_.testify(inquiry, lane.last_direct_received, monitor_.longest_round_trip(), context_.now);
-  LinkReport answer{{{.testimony = testimony}}};
-  const bool takes_up_fence = testimony.is_deaf && witness_.may_take_up_fence(context_.now);
+  const IndirectReply indirect_reply = indirect_prober_.reply_to_probe(
+      indirect_probe, lane.last_direct_received, monitor_.longest_round_trip(), context_.now);
+  LinkReport answer{{{.indirect_reply = indirect_reply}}};
+  const bool takes_up_fence = indirect_reply.is_deaf && indirect_prober_.may_take_up_fence(context_.now);
   for (std::size_t index = 0; index < kTrafficClasses && takes_up_fence; ++index) {
     if (const auto& limits = asked[index].limits) {
       InboundStream& stream = stream_of(lane, static_cast<TrafficClass>(index));
@@ -425,8 +429,9 @@ void DataLink::testify(Lane& lane, const LinkReport& asked) {
       answer[index].acknowledgement = stream.describe(context_.now);
     }
   }
-  send_detoured(lane, answer, {.needs_way_round = true, .takes_several_ways = inquiry.is_repeated});
-  if (!testimony.is_deaf) return;
+  send_detoured(lane, answer,
+                {.needs_alternate_path = true, .takes_several_ways = indirect_probe.is_repeated});
+  if (!indirect_reply.is_deaf) return;
   const Instant due = due_;
   check();
   due_ = due;  // The rest of this round sees to it.
@@ -444,14 +449,14 @@ Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
   unanswered = review.unanswered;
   // Rule L2. Some underlays drop what is too large without a word. Its records are cut again, smaller.
   if (review.is_too_large) {
-    figures_.events[LinkEvent::kSizeReductions].add(!queue.stream.bundler().is_kept_small());
+    stats_.events[LinkEvent::kSizeReductions].add(!queue.stream.bundler().is_kept_small());
     ++session_->shared->size_findings;
     queue.stream.fence();
     queue.stream.take_back_queued(context_.now);
     queue.stream.bundler().keep_small(true);
     monitor_.rate->note_busy_host(context_.now);  // Those losses said nothing of the rate.
   }
-  figures_.events[LinkEvent::kBurstReductions].add(review.drops_bursts);
+  stats_.events[LinkEvent::kBurstReductions].add(review.drops_bursts);
   heed_size_findings(queue);
   return review.next;
 }
@@ -499,8 +504,8 @@ Instant DataLink::transmit(bool closed_only) {
                  datagram.attempts > 0 ? Transmission::kRepair : Transmission::kFirst);
     };
     const OutboundStream::Burst burst = queue.stream.take_burst(most_bytes, only_closed, now, seal);
-    figures_.events[LinkEvent::kDatagramsSent].add(burst.count);
-    figures_.events[LinkEvent::kRepairs].add(burst.is_repair ? burst.count : 0);
+    stats_.events[LinkEvent::kDatagramsSent].add(burst.count);
+    stats_.events[LinkEvent::kRepairs].add(burst.is_repair ? burst.count : 0);
     monitor_.note_sent(queue.traffic_class, now);
     rest_.note_busy(*session_->shared, now);
     const std::uint8_t tos = outer_tos(queue.traffic_class) | ecn_for(queue, burst);
@@ -536,7 +541,7 @@ bool DataLink::is_ecn_sample_resolved() const {
 std::uint8_t DataLink::ecn_for(const ClassQueue& queue, const OutboundStream::Burst& burst) {
   if (burst.ecn == 0 || burst.is_repair) return 0;
   if (is_ecn_sample_resolved()) note_loss_to_ecn(ecn_.sample()->traffic_class, ecn_.sample()->first);
-  const EcnDropWatch::Sample whole{{burst.first, burst.first + burst.count - 1}, queue.traffic_class};
+  const EcnDropDetector::Sample whole{{burst.first, burst.first + burst.count - 1}, queue.traffic_class};
   return ecn_.admits(whole, context_.now) ? burst.ecn : 0;
 }
 
@@ -548,12 +553,12 @@ void DataLink::note_first_repair(TrafficClass traffic_class, std::uint64_t count
 
 // Returns whether ECN is to blame.
 bool DataLink::note_loss_to_ecn(TrafficClass traffic_class, std::uint64_t counter) {
-  const EcnDropWatch::Blame blame = ecn_.note_lost(traffic_class, counter, context_.now);
-  if (blame == EcnDropWatch::Blame::kEcnFromNowOn) {
-    figures_.events[LinkEvent::kEcnFailures].add();
+  const EcnDropDetector::Blame blame = ecn_.note_lost(traffic_class, counter, context_.now);
+  if (blame == EcnDropDetector::Blame::kEcnFromNowOn) {
+    stats_.events[LinkEvent::kEcnFailures].add();
     monitor_.forgive_losses();
   }
-  return blame != EcnDropWatch::Blame::kLink;
+  return blame != EcnDropDetector::Blame::kLink;
 }
 
 // Nothing is sent again on a timeout alone: a neighbour that is merely late would get everything twice.
@@ -763,7 +768,7 @@ std::size_t DataLink::send_report(Lane& lane, LinkReport& report, std::uint8_t t
   if (report[0].is_behind || lane.grantor.grant() > 0) report[0].grant = lane.grantor.grant();
   const ByteView datagram = seal_report(lane, report, full_size ? queues_.datagram_size() : 0);
   lane.last_direct_sent = lane.reports_sent;
-  figures_.events[LinkEvent::kReportsSent].add();
+  stats_.events[LinkEvent::kReportsSent].add();
   const std::size_t wire_bytes = emit(datagram, 1, datagram.size(), tos);
   queues_.charge(wire_bytes);
   report_bytes_ += wire_bytes;
@@ -791,15 +796,15 @@ MutableByteView DataLink::seal_report(Lane& lane, const LinkReport& report, std:
 std::size_t DataLink::emit(ByteView datagrams, std::size_t count, std::size_t segment_size, std::uint8_t tos,
                            Strand strand) {
   const std::size_t wire_bytes = datagrams.size() + count * overhead();
-  figures_.events[LinkEvent::kBytesSent].add(wire_bytes);
+  stats_.events[LinkEvent::kBytesSent].add(wire_bytes);
   context_.shell.send_by(strand, *session_, datagrams, segment_size, tos);
   return wire_bytes;
 }
 
 // The port's figure includes what its retired sessions still hold.
 void DataLink::report_buffers(std::size_t bytes) {
-  Counter& gauge = figures_.gauges[LinkGauge::kBufferBytes];
-  gauge.set(figures_.gauges(LinkGauge::kBufferBytes) + bytes - std::exchange(buffer_bytes_, bytes));
+  Counter& gauge = stats_.gauges[LinkGauge::kBufferBytes];
+  gauge.set(stats_.gauges(LinkGauge::kBufferBytes) + bytes - std::exchange(buffer_bytes_, bytes));
 }
 
 // All of a worker's links are reviewed together, which costs one wake-up. Routers and workers take turns, or
@@ -816,7 +821,7 @@ void DataLink::review() {
   ++reviews_;
   monitor_.review(own_lane_.count, now);
   queues_.review(monitor_.silence.is_strained(now) ? budget_.rate() : kUnpaced,
-                 figures_.events(LinkEvent::kRepairs));
+                 stats_.events(LinkEvent::kRepairs));
   const double learnt_rate = monitor_.rate->rate();
   if (learnt_rate > 0 || monitor_.rate->pace() != kUnpaced) rest_.note_busy(*session_->shared, now);
   budget_.review(monitor_.rate->pace(), learnt_rate > 0, now);
@@ -871,9 +876,9 @@ void DataLink::review() {
     monitor_.rate->squeezed[raw(probed)].forget();
     order_probe(ordered_probe_);
   }
-  const std::uint64_t bytes = figures_.events(LinkEvent::kBytesSent);
+  const std::uint64_t bytes = stats_.events(LinkEvent::kBytesSent);
   const double seconds = std::max(now - std::exchange(last_review_, now), kReviewInterval / 2) / 1.0s;
-  CounterSet<LinkGauge>& gauges = figures_.gauges;
+  CounterSet<LinkGauge>& gauges = stats_.gauges;
   gauges[LinkGauge::kRoundTripMicroseconds].set(monitor_.silence.round_trip() / 1us);
   gauges[LinkGauge::kQueueMicroseconds].set(delay / 1us);
   gauges[LinkGauge::kLossPerMillion].set(std::llround(monitor_.loss_share() * 1e6));

@@ -5,13 +5,13 @@
 
 #include "core/link/arq/inbound_stream.hpp"
 #include "core/link/base/link_keys.hpp"
-#include "core/link/health/ecn_watch.hpp"
+#include "core/link/health/ecn_validation.hpp"
+#include "core/link/health/indirect_prober.hpp"
 #include "core/link/health/link_monitor.hpp"
 #include "core/link/health/link_rest.hpp"
-#include "core/link/health/witness.hpp"
 #include "core/link/queue/grant.hpp"
 #include "core/link/queue/link_queues.hpp"
-#include "core/link/queue/overload_watch.hpp"
+#include "core/link/queue/overload_detector.hpp"
 #include "core/link/rate/rate_probe.hpp"
 #include "core/wire/replay_window.hpp"
 
@@ -19,8 +19,8 @@ namespace plantain {
 
 class DataLink {
  public:
-  // `terms` has a session. `figures` outlives this.
-  DataLink(LinkContext& context, const LinkTerms& terms, LinkFigures& figures, SendingLane lane);
+  // `terms` has a session. `stats` outlives this.
+  DataLink(LinkContext& context, const LinkTerms& terms, LinkStats& stats, SendingLane lane);
   ~DataLink() { report_buffers(0); }
 
   // The session must keep its epoch.
@@ -38,9 +38,9 @@ class DataLink {
   }
   // Finds out at once whether the neighbour still answers.
   void check();
-  // These two are for another router's inquiry, and for this one's (rule L12).
+  // These two are for another router's indirect probe, and for this one's (rule L12).
   bool has_lost_neighbor() const {
-    return context_.now >= witness_.unheard_at(monitor_.in_question_at(context_.now));
+    return context_.now >= indirect_prober_.unheard_at(monitor_.in_question_at(context_.now));
   }
   void note_turned_back(std::uint64_t stamp);
   void limit_datagram_size(std::size_t size) { queues_.limit_datagram_size(size); }
@@ -55,19 +55,19 @@ class DataLink {
   ClassQueue* queue_for_frame(std::uint8_t tos) {
     ClassQueue& queue = queues_.of(class_of(tos));
     const bool is_clear = (session_->capabilities & kTakesFrames) != 0 && !is_shedding() &&
-                          queues_.takes_frames(queue, figures_.gauges(LinkGauge::kLossPerMillion) / 1e6);
+                          queues_.takes_frames(queue, stats_.gauges(LinkGauge::kLossPerMillion) / 1e6);
     return is_clear ? &queue : nullptr;
   }
   // For a record that shares the fate of an earlier one, whatever room there is now.
   ClassQueue* queue_as_before(const Record& record, std::uint8_t tos, bool was_queued) {
     if (was_queued) return &queues_.of(class_of(tos));
-    figures_.events[LinkEvent::kQueueDrops].add();
-    figures_.events[LinkEvent::kBytesRefused].add(is_shedding() ? 0 : record.header.size);
+    stats_.events[LinkEvent::kQueueDrops].add();
+    stats_.events[LinkEvent::kBytesRefused].add(is_shedding() ? 0 : record.header.size);
     return nullptr;
   }
   void send(ClassQueue& queue, const Record& record, Address hop, std::uint8_t tos) {
     due_ = {};
-    if (record.header.kind == RecordKind::kIpPacket) witness_.note_traffic(context_.now);
+    if (record.header.kind == RecordKind::kIpPacket) indirect_prober_.note_traffic(context_.now);
     heed_size_findings(queue);
     if (queue.stream.bundler().add(record, hop, tos & kEcnBits, context_.now)) transmit(true);
   }
@@ -109,7 +109,7 @@ class DataLink {
     std::uint64_t reports_sent = 0;
     std::uint64_t last_direct_sent = 0;  // Both are counters of reports over the link itself.
     std::uint64_t last_direct_received = 0;
-    std::unique_ptr<LinkReport> inquiry;  // It is answered once all that came with it has been read.
+    std::unique_ptr<LinkReport> indirect_probe;  // It is answered once all that came with it has been read.
     Turn turn;
     Grantor grantor;
     bool owes_grant = false;
@@ -145,8 +145,8 @@ class DataLink {
   [[gnu::noinline]] Instant transmit(bool closed_only);
   Instant repair(ClassQueue& queue, Instant& unanswered);
   Instant hand_over();
-  Instant inquire();
-  void testify(Lane& lane, const LinkReport& asked);
+  Instant probe_indirectly();
+  void reply_to_probe(Lane& lane, const LinkReport& asked);
   void judge();
   Instant poll_if_overdue(ClassQueue& queue, Instant unanswered);
   Instant keep_watch();
@@ -171,14 +171,14 @@ class DataLink {
 
   LinkContext& context_;
   SendingLane own_lane_;
-  LinkFigures& figures_;
+  LinkStats& stats_;
   std::shared_ptr<const LinkSession> session_;
   LinkKeys keys_;
   LinkMonitor monitor_;
-  OverloadWatch overload_;
+  OverloadDetector overload_;
   Grantee grantee_;
-  EcnDropWatch ecn_;
-  EcnMarkWatch marks_;
+  EcnDropDetector ecn_;
+  EcnMarkValidator marks_;
   LinkQueues queues_;
   ReportBudget budget_;
   std::vector<std::unique_ptr<Lane>> lanes_;  // This worker's own comes first.
@@ -202,7 +202,7 @@ class DataLink {
   std::size_t report_bytes_ = 0;  // Sent since the last answer.
   std::size_t buffer_bytes_ = 0;  // As reported.
   LinkHealth health_;
-  Witness witness_;
+  IndirectProber indirect_prober_;
   Finding finding_{};  // As reported.
   bool was_quiet_ = false;
   bool is_avoided_ = false;

@@ -45,12 +45,12 @@ void Links::install_port(std::size_t port, const LinkTerms& terms) {
   for (DataLink* lane : lanes) lane->set_terms(terms);
   if (terms.session && terms.session->epoch > last_epochs_[port]) {
     last_epochs_[port] = terms.session->epoch;
-    std::atomic<LaneFigures*>* place = &figures_[port];
+    std::atomic<LaneStats*>* place = &stats_[port];
     for (const SendingLane lane : lanes_to_send_on(context_, *terms.session)) {
-      if (*place == nullptr) *place = &figures_store_.emplace_back();
-      LaneFigures& figures = **place;
-      lanes.push_back(links_.emplace_back(std::make_unique<DataLink>(context_, terms, figures, lane)).get());
-      place = &figures.next;
+      if (*place == nullptr) *place = &stats_store_.emplace_back();
+      LaneStats& stats = **place;
+      lanes.push_back(links_.emplace_back(std::make_unique<DataLink>(context_, terms, stats, lane)).get());
+      place = &stats.next;
     }
   }
   next_routers_[port] = !lanes.empty() && terms.can_send ? terms.session->neighbor : RouterId::kNone;
@@ -63,8 +63,8 @@ void Links::note_new_routes(absl::FunctionRef<bool(PortNumber)> is_avoided) {
   }
 }
 
-void Links::add_figures_to(LinkFigures& total, PortNumber port) const {
-  for (const LaneFigures* lane = figures_[raw(port)]; lane != nullptr; lane = lane->next) total.add(*lane);
+void Links::add_stats_to(LinkStats& total, PortNumber port) const {
+  for (const LaneStats* lane = stats_[raw(port)]; lane != nullptr; lane = lane->next) total.add(*lane);
 }
 
 // A lane that none sends on is always the first one's, or two would number their reports on it alike.

@@ -79,14 +79,12 @@ class Links {
   std::vector<DetouredReport> take_detoured() { return std::exchange(context_.detoured, {}); }
 
   // Both are for any thread. The first lane's, or null if the port never had a session.
-  const LinkFigures* figures(PortNumber port) const {
-    return figures_[raw(port)].load(std::memory_order_acquire);
-  }
-  void add_figures_to(LinkFigures& total, PortNumber port) const;
+  const LinkStats* stats(PortNumber port) const { return stats_[raw(port)].load(std::memory_order_acquire); }
+  void add_stats_to(LinkStats& total, PortNumber port) const;
 
  private:
-  struct LaneFigures : LinkFigures {
-    std::atomic<LaneFigures*> next = nullptr;
+  struct LaneStats : LinkStats {
+    std::atomic<LaneStats*> next = nullptr;
   };
 
   DataLink::Admission admit(ByteView datagram, bool is_detoured, bool may_be_data);
@@ -98,7 +96,7 @@ class Links {
   Counter& incomplete_;
   Counter& malformed_;
 
-  std::deque<LaneFigures> figures_store_;  // Outlives the links.
+  std::deque<LaneStats> stats_store_;  // Outlives the links.
   NextRouters next_routers_{};
   std::vector<boost::container::small_vector<DataLink*, 1>> by_port_;
   std::vector<std::uint64_t>
@@ -106,7 +104,7 @@ class Links {
   std::vector<std::unique_ptr<DataLink>> links_;  // The retired ones too.
   Instant due_ = kNever;
 
-  std::array<std::atomic<LaneFigures*>, kPortSlots> figures_{};
+  std::array<std::atomic<LaneStats*>, kPortSlots> stats_{};
 };
 
 }  // namespace plantain

@@ -109,7 +109,7 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
   session_ = std::make_unique<Session>(
       Session{SecureChannel(std::move(link), outcome.local, hello.sender, keys_),
               KeyAgreement(outcome.local, hello.sender, keys_, context_.shell),
-              Whereabouts(sender, settings().roams, std::exchange(sightings_, {})),
+              PeerEndpoint(sender, settings().roams, std::exchange(sightings_, {})),
               Flooder(timers.beat, outcome.round_trip), outcome.round_trip, now, outcome.reply});
   session_->same_wiring = same_wiring;
   session_->was_long_down = hello.was_long_down;
@@ -119,14 +119,14 @@ void Adjacency::open_session(const Hello& hello, const Endpoint& sender, const H
   session_->channel.use(session_->agreement.ciphers(now));
   if (settings().roams) follow_neighbor();
   if (context_.can_route_without_prefixes) session_->flooder.put_links_first();
-  standing_.begin_session();
+  damping_.begin_session();
   set_status(LinkStatus::kSyncing, LinkCause::kNone, now);
 }
 
 void Adjacency::close_session(LinkCause cause, Instant now) {
   const bool has_failed =
-      cause == LinkCause::kCarrierLost || cause == LinkCause::kSilence || standing_.has_fallen_silent(now);
-  if (has_failed && status() >= LinkStatus::kUp) standing_.note_failure(now);
+      cause == LinkCause::kCarrierLost || cause == LinkCause::kSilence || damping_.has_fallen_silent(now);
+  if (has_failed && status() >= LinkStatus::kUp) damping_.note_failure(now);
   session_.reset();
   set_status(LinkStatus::kDown, cause, now);
 }
@@ -151,7 +151,7 @@ std::optional<Rejection> Adjacency::receive_sealed(const DatagramHeader& header,
     // Over a link that is cut one way, a neighbour that still runs says goodbye too.
     const bool has_given_up = message->status.link_status >= raw(LinkStatus::kSuspect);
     const LinkCause told = has_given_up ? LinkCause::kNeighborGaveUp : LinkCause::kNeighborLeft;
-    close_session(standing_.has_fallen_silent(now) ? LinkCause::kSilence : told, now);
+    close_session(damping_.has_fallen_silent(now) ? LinkCause::kSilence : told, now);
     return std::nullopt;
   }
   session.confirm.reset();
@@ -212,7 +212,7 @@ std::optional<Rejection> Adjacency::hear_key_note(ByteView body, Instant now) {
 
 std::optional<Rejection> Adjacency::hear_locator(ByteView body, std::uint64_t counter, const Endpoint& sender,
                                                  Instant now) {
-  const Whereabouts::Outcome outcome = session_->whereabouts.hear(body, counter, sender, now);
+  const PeerEndpoint::Outcome outcome = session_->peer_endpoint.hear(body, counter, sender, now);
   report_.counters.moves += outcome.has_moved;
   follow_neighbor();
   return outcome.rejection;
@@ -232,9 +232,9 @@ void Adjacency::offer(Instant now, std::optional<Endpoint> to) {
 }
 
 void Adjacency::follow_neighbor() {
-  const Whereabouts& whereabouts = session_->whereabouts;
-  context_.ports_changed |= session_->channel.send_data_to(whereabouts.of(Channel::kData));
-  context_.shell.follow(settings().number, whereabouts.of(Channel::kControl).value());
+  const PeerEndpoint& peer_endpoint = session_->peer_endpoint;
+  context_.ports_changed |= session_->channel.send_data_to(peer_endpoint.of(Channel::kData));
+  context_.shell.follow(settings().number, peer_endpoint.of(Channel::kControl).value());
 }
 
 void Adjacency::send_locators() {
@@ -250,8 +250,8 @@ void Adjacency::send_locators() {
 // A silence may be a move, so locators are then sent and read at every quick beat.
 bool Adjacency::seeks_roaming_end() const {
   return (settings().roams || session_->channel.remote().wants_locators) &&
-         (is_coming_up() || session_->whereabouts.is_in_doubt() || status() == LinkStatus::kSuspect ||
-          standing_.liveness() >= Liveness::kSilent);
+         (is_coming_up() || session_->peer_endpoint.is_in_doubt() || status() == LinkStatus::kSuspect ||
+          damping_.liveness() >= Liveness::kSilent);
 }
 
 void Adjacency::agree_keys(Instant now) {
@@ -271,7 +271,7 @@ void Adjacency::check_keys(Instant now) {
   Session& session = *session_;
   if (!session.agreement.is_active()) return;
   session.agreement.note_bytes_sent(
-      context_.shell.link_figures(settings().number).events(LinkEvent::kBytesSent));
+      context_.shell.link_stats(settings().number).events(LinkEvent::kBytesSent));
   show_digest(now);
   const Instant since = session.key_check.unanswered_since();
   if (since != kNever)
@@ -332,14 +332,14 @@ void Adjacency::set_carrier(bool present, Instant now) {
   }
 }
 
-void Adjacency::hear_verdict(const LinkVerdict& verdict, Instant now) {
+void Adjacency::hear_verdict(const LaneStatus& verdict, Instant now) {
   if (!session_ || verdict.epoch != session_->channel.session()->epoch) return;
-  const bool was_silent = standing_.liveness() >= Liveness::kSilent || status() == LinkStatus::kSuspect;
-  const bool was_withdrawn = standing_.is_withdrawn();
-  standing_.hear(verdict, now);
-  context_.ports_changed |= standing_.is_withdrawn() != was_withdrawn;
+  const bool was_silent = damping_.liveness() >= Liveness::kSilent || status() == LinkStatus::kSuspect;
+  const bool was_withdrawn = damping_.is_withdrawn();
+  damping_.hear(verdict, now);
+  context_.ports_changed |= damping_.is_withdrawn() != was_withdrawn;
   session_->findings.hear(verdict, now);
-  if (was_silent && standing_.liveness() == Liveness::kAlive) session_->flooder.resend_unacknowledged();
+  if (was_silent && damping_.liveness() == Liveness::kAlive) session_->flooder.resend_unacknowledged();
 }
 
 void Adjacency::note_accusation(Instant now) {
@@ -348,19 +348,19 @@ void Adjacency::note_accusation(Instant now) {
 
 // A proof that is not believed is still advertised, so that all go on learning what such proofs are worth.
 bool Adjacency::is_suspect(Instant now) {
-  const FailureProof proof = session_->findings.proof(standing_.liveness());
+  const FailureProof proof = session_->findings.proof(damping_.liveness());
   const bool was_suspect = status() == LinkStatus::kSuspect;
-  if (was_suspect && (standing_.liveness() >= Liveness::kSilent || proof != FailureProof::kNone)) return true;
+  if (was_suspect && (damping_.liveness() >= Liveness::kSilent || proof != FailureProof::kNone)) return true;
   const AdvertLink link{
       .port = settings().number, .far_end = {neighbor(), settings().neighbor_port}, .proof = proof};
   // Rule L13. Once the far end has raised the alarm there is no hurry, least of all where things stall.
-  const auto back = standing_.liveness() >= Liveness::kSilent || proof != FailureProof::kNone
+  const auto back = damping_.liveness() >= Liveness::kSilent || proof != FailureProof::kNone
                         ? context_.database.listed_back(context_.settings.id, link)
                         : std::nullopt;
   const bool is_known = back && back->condition == LinkCondition::kSuspect;
   session_->findings.note_far_alarm(is_known && context_.trust.has_seen_stalls(now),
                                     now + context_.settings.timers.suspect);
-  const bool becomes_so = standing_.is_withdrawn() || now >= end_of_hesitation() ||
+  const bool becomes_so = damping_.is_withdrawn() || now >= end_of_hesitation() ||
                           (!is_known && context_.trust.believes(context_.settings.id, link, now));
   session_->proof = becomes_so ? proof : FailureProof::kNone;
   return becomes_so;
@@ -368,12 +368,12 @@ bool Adjacency::is_suspect(Instant now) {
 
 HealthReason Adjacency::reason() const {
   if (!session_) return HealthReason::kNone;
-  if (session_->proof == FailureProof::kNone) return standing_.reason();
+  if (session_->proof == FailureProof::kNone) return damping_.reason();
   return session_->proof == FailureProof::kCut ? HealthReason::kWitnessed : HealthReason::kNeighborLost;
 }
 
 // While either end is late, only the beats can tell that.
-bool Adjacency::is_dead() const { return standing_.liveness() == Liveness::kDead && lateness() == 0ns; }
+bool Adjacency::is_dead() const { return damping_.liveness() == Liveness::kDead && lateness() == 0ns; }
 
 void Adjacency::reconfigure(const PortSettings& next, Instant now) {
   const bool has_new_far_end = next.neighbor_address != settings().neighbor_address ||
@@ -425,10 +425,10 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   const bool have_beats_stopped =
       now >= session.heard + patience && !may_be_crowded_out(session.heard, workers, timers, now);
   if (have_beats_stopped) return leave(now, can_speak() ? LinkCause::kSilence : LinkCause::kNoKeys);
-  if (session.whereabouts.is_in_doubt()) {
+  if (session.peer_endpoint.is_in_doubt()) {
     const Duration between_locators = std::max(timers.quiet_beat(), Timers{}.quiet_beat());
-    const bool has_left = standing_.liveness() >= Liveness::kSilent;
-    report_.counters.moves += session.whereabouts.settle(has_left ? 0ns : between_locators * 11 / 10, now);
+    const bool has_left = damping_.liveness() >= Liveness::kSilent;
+    report_.counters.moves += session.peer_endpoint.settle(has_left ? 0ns : between_locators * 11 / 10, now);
     follow_neighbor();
   }
   session.agreement.excuse(own_lateness);
@@ -438,7 +438,7 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
   if (!can_speak()) return;
   session.flooder.on_beat(session.flooder.is_trusted(now) && misses_acknowledgement(now));
   report_.counters.retransmissions += session.flooder.expire(timers.beat, timers.quiet_beat(), now);
-  if (standing_.loss_grade() > 0) session.flooder.distrust(now);
+  if (damping_.loss_grade() > 0) session.flooder.distrust(now);
   if (session.synced || context_.overflow.is_on()) {
     session.flooder.compare_digests(context_.database, session.neighbor.database_digest, now);
   }
@@ -448,7 +448,7 @@ void Adjacency::run_timers(Duration own_lateness, Instant now) {
 // one gets little more than the time in which its first answer is due.
 void Adjacency::await_first_answer(Instant now) {
   if (status() != LinkStatus::kSyncing) return;
-  if (standing_.liveness() != Liveness::kUnproven) {
+  if (damping_.liveness() != Liveness::kUnproven) {
     report_.cause = LinkCause::kNone;
     return;
   }
@@ -485,7 +485,7 @@ bool Adjacency::knows_enough(Instant now) const {
 // Rule S5. Until the neighbour is synced too, T1 keeps the link unused, unless its earlier life listed it.
 bool Adjacency::may_come_up(Instant now) {
   const Session& session = *session_;
-  if (!knows_enough(now) || standing_.liveness() == Liveness::kUnproven || now < held_until_) return false;
+  if (!knows_enough(now) || damping_.liveness() == Liveness::kUnproven || now < held_until_) return false;
   if (session.agreement.awaits_first_note()) return false;
   if (now < held_unless_known_until_ && !session.neighbor.same_wiring) return false;
   const AdvertLink link{settings().number, {report_.neighbor, settings().neighbor_port}};
@@ -498,7 +498,7 @@ void Adjacency::follow_workers() {
   const std::uint8_t step = lateness_step(context_.shell.workers_lateness());
   session_->status_due |= step > session_->lateness + 1;
   context_.ports_changed |= std::exchange(session_->lateness, step) != step;
-  if (standing_.liveness() < Liveness::kSilent) session_->lateness_allowed_for = lateness();
+  if (damping_.liveness() < Liveness::kSilent) session_->lateness_allowed_for = lateness();
 }
 
 Duration Adjacency::lateness() const {
@@ -515,7 +515,7 @@ bool Adjacency::is_neighbor_much_later() const {
 
 bool Adjacency::is_neighbor_mute(Instant now) const {
   const Duration gap = std::max(kShortestMuteness, context_.settings.timers.quiet_beat() * 7 / 2);
-  return session_ && standing_.liveness() == Liveness::kAlive && now >= session_->heard + gap &&
+  return session_ && damping_.liveness() == Liveness::kAlive && now >= session_->heard + gap &&
          lateness_of(session_->lateness) < kStarvedLateness;
 }
 
@@ -530,20 +530,19 @@ void Adjacency::update_status(Instant now) {
   if (!session_->synced && session_->flooder.has_caught_up()) session_->synced = session_->status_due = true;
   if (status() == LinkStatus::kSyncing) {
     if (!may_come_up(now)) return;
-    standing_.note_return(now, session_->round_trip);
+    damping_.note_return(now, session_->round_trip);
     session_->status_due |= !session_->synced;
   }
-  context_.ports_changed |=
-      std::exchange(report_.loss_grade, standing_.loss_grade()) != standing_.loss_grade();
+  context_.ports_changed |= std::exchange(report_.loss_grade, damping_.loss_grade()) != damping_.loss_grade();
   if (now < neighbor_left_until_ && (is_neighbor_much_later() || is_neighbor_mute(now)))
     leave_starved_neighbor(now);
   const bool is_held = is_held_for_failure(now) || now < neighbor_left_until_;
   context_.ports_changed |= std::exchange(is_held_, is_held) != is_held;
   if (is_suspect(now)) {
     set_status(LinkStatus::kSuspect, LinkCause::kSilence, now);
-  } else if (standing_.loss_grade() > 0) {
+  } else if (damping_.loss_grade() > 0) {
     set_status(LinkStatus::kLossy, LinkCause::kLoss, now);
-  } else if (const LinkAdvice& advice = standing_.advice(); advice.remedy != Remedy::kNone) {
+  } else if (const LinkAdvice& advice = damping_.advice(); advice.remedy != Remedy::kNone) {
     const LinkCause other = is_held_down(now)  ? LinkCause::kHeldDown
                             : advice.had_grade ? LinkCause::kLoss
                                                : LinkCause::kOverflow;
@@ -562,11 +561,11 @@ Instant Adjacency::next_wake() const {
 
 Instant Adjacency::end_of_hesitation() const {
   const bool hesitates = (status() == LinkStatus::kUp || status() == LinkStatus::kLossy) &&
-                         standing_.liveness() >= Liveness::kSilent;
+                         damping_.liveness() >= Liveness::kSilent;
   if (!hesitates) return kNever;
   // Rule L9. A starved worker is slow to take its verdict back.
   const Instant since =
-      standing_.silent_since() + std::max(lateness() - session_->lateness_allowed_for, Duration{});
+      damping_.silent_since() + std::max(lateness() - session_->lateness_allowed_for, Duration{});
   return std::clamp(session_->findings.far_alarm_until(), since + context_.hesitation,
                     since + kLongestFalseAlarm);
 }
@@ -636,11 +635,11 @@ void Adjacency::take_from_data(std::size_t bytes, Instant now) {
 // Rule F9. How long the link takes to carry a datagram of this size in the room that its data leaves. A
 // neighbour that is not synced serves no customer, so its prefixes do not give way.
 Duration Adjacency::time_to_spare(std::size_t bytes) const {
-  const LinkFigures figures = context_.shell.link_figures(settings().number);
-  const double rate = figures.rate(settings().capacity_mbps);
+  const LinkStats stats = context_.shell.link_stats(settings().number);
+  const double rate = stats.rate(settings().capacity_mbps);
   if (rate <= 0 || status() < LinkStatus::kUp || !session_->neighbor.synced) return {};
-  const bool data_waits = figures.gauges(LinkGauge::kQueueMicroseconds) * 1us > kLongestQueueBesidePrefixes;
-  const double used = data_waits ? rate : static_cast<double>(figures.gauges(LinkGauge::kSentBytesPerSecond));
+  const bool data_waits = stats.gauges(LinkGauge::kQueueMicroseconds) * 1us > kLongestQueueBesidePrefixes;
+  const double used = data_waits ? rate : static_cast<double>(stats.gauges(LinkGauge::kSentBytesPerSecond));
   const double room = std::max(kFullestWithPrefixes * rate - used, kLeastShareForPrefixes * rate);
   const auto on_wire = static_cast<double>(bytes + udp_overhead(settings().neighbor_address.address.family));
   return std::min(std::chrono::duration_cast<Duration>(1s * on_wire / room), kLongestGap);
@@ -679,7 +678,7 @@ bool Adjacency::sends_pulses(Instant now) const {
 // Rule F8. The beat port may be all that is blocked, or the neighbour's timers may be slower than ours.
 void Adjacency::ask_by_control_port(Instant now) {
   Session& session = *session_;
-  if (!(misses_beats(now) || misses_acknowledgement(now)) || standing_.liveness() != Liveness::kAlive ||
+  if (!(misses_beats(now) || misses_acknowledgement(now)) || damping_.liveness() != Liveness::kAlive ||
       now < session.last_asked + context_.settings.timers.quiet_beat())
     return;
   session.last_asked = now;
@@ -756,7 +755,7 @@ void Adjacency::seal_and_send(Channel channel, Bytes& datagram) {
 }
 
 void Adjacency::send(Channel channel, ByteView datagram, std::optional<Endpoint> to) {
-  if (settings().roams && !to) to = session_->whereabouts.of(channel);
+  if (settings().roams && !to) to = session_->peer_endpoint.of(channel);
   ++report_.counters.datagrams_sent;
   report_.counters.bytes_sent += datagram.size();
   if (!settings().roams) return context_.shell.send(settings().number, channel, datagram);
@@ -778,16 +777,16 @@ LinkTerms Adjacency::terms() const {
           .can_send = status() >= LinkStatus::kUp,
           .capacity = settings().capacity_mbps > 0 ? settings().capacity_mbps * 1e6 / 8 : kUnpaced,
           .silence = {timers.suspect, timers.dead, lateness()},
-          .probe = standing_.advice().probe,
+          .probe = damping_.advice().probe,
           .neighbor_lateness = session_ ? lateness_of(session_->neighbor.lateness) : 0ns};
 }
 
 std::optional<AdvertLink> Adjacency::advertised() const {
-  if (status() < LinkStatus::kUp || standing_.is_withdrawn()) return std::nullopt;
+  if (status() < LinkStatus::kUp || damping_.is_withdrawn()) return std::nullopt;
   LinkCondition condition = settings().drained ? LinkCondition::kDrained : LinkCondition::kClean;
   // There is one condition for a link, so either end's drain shows as one more degree of loss.
   const bool is_drained = settings().drained || session_->neighbor.drained;
-  const LinkAdvice& advice = standing_.advice();
+  const LinkAdvice& advice = damping_.advice();
   if (advice.remedy == Remedy::kLastResort || (status() == LinkStatus::kLossy && is_held_))
     condition = lossy_condition(std::min(report_.loss_grade + (is_drained ? 1 : 0), kLossDegrees - 1));
   if (status() == LinkStatus::kSuspect) condition = LinkCondition::kSuspect;
@@ -799,7 +798,7 @@ std::optional<AdvertLink> Adjacency::advertised() const {
 PortReport Adjacency::report() const {
   PortReport report = report_;
   report.reason = reason();
-  if (session_ && settings().roams) report.heard_at = session_->whereabouts.of(Channel::kControl);
+  if (session_ && settings().roams) report.heard_at = session_->peer_endpoint.of(Channel::kControl);
   report.is_encrypted = session_ && session_->agreement.is_encrypted();
   if (session_ && session_->lacks_common_keys && report.cause == LinkCause::kNone)
     report.cause = LinkCause::kNoKeys;

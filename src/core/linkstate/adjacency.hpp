@@ -8,18 +8,18 @@
 
 #include "core/link/base/link_terms.hpp"
 #include "core/linkstate/advert_pieces.hpp"
-#include "core/linkstate/database.hpp"
+#include "core/linkstate/flap_damping.hpp"
 #include "core/linkstate/flooder.hpp"
 #include "core/linkstate/handshake.hpp"
+#include "core/linkstate/idle_link_monitor.hpp"
 #include "core/linkstate/key_check.hpp"
 #include "core/linkstate/link_findings.hpp"
-#include "core/linkstate/link_standing.hpp"
+#include "core/linkstate/lsdb.hpp"
 #include "core/linkstate/overflow.hpp"
+#include "core/linkstate/peer_endpoint.hpp"
 #include "core/linkstate/port_report.hpp"
 #include "core/linkstate/proof_trust.hpp"
-#include "core/linkstate/pulse_watch.hpp"
 #include "core/linkstate/secure_channel.hpp"
-#include "core/linkstate/whereabouts.hpp"
 
 namespace plantain {
 
@@ -27,7 +27,7 @@ namespace plantain {
 struct PortContext {
   RouterSettings settings;
   LinkStateShell& shell;
-  Database database;
+  Lsdb database;
   Neighborhood neighborhood{database};
   ProofTrust trust;
   Overflow overflow{database, shell};
@@ -61,7 +61,7 @@ class Adjacency {
   void on_stored(AdvertKey key, AdvertVersion version, const Adjacency* source, Urgency urgency,
                  bool is_refresh = false);
 
-  void hear_verdict(const LinkVerdict& verdict, Instant now);
+  void hear_verdict(const LaneStatus& verdict, Instant now);
   void note_accusation(Instant now);
   // Null unless the link is suspect.
   const LinkFindings* findings() const {
@@ -74,10 +74,10 @@ class Adjacency {
   bool is_neighbor_mute(Instant now) const;
   // The link is a last resort until 2 s after the last such sign.
   void leave_starved_neighbor(Instant now);
-  unsigned loss_grade() const { return standing_.loss_grade(); }
-  void advise(LinkAdvice advice) { context_.ports_changed |= standing_.advise(advice); }
-  bool is_held_down(Instant now) const { return standing_.is_held_down(now); }
-  bool is_held_for_failure(Instant now) const { return standing_.is_held_for_failure(now); }
+  unsigned loss_grade() const { return damping_.loss_grade(); }
+  void advise(LinkAdvice advice) { context_.ports_changed |= damping_.advise(advice); }
+  bool is_held_down(Instant now) const { return damping_.is_held_down(now); }
+  bool is_held_for_failure(Instant now) const { return damping_.is_held_for_failure(now); }
   void set_carrier(bool present, Instant now);
   void reconfigure(const PortSettings& settings, Instant now);
   // Silence so far was by other timers.
@@ -133,7 +133,7 @@ class Adjacency {
   struct Session {
     SecureChannel channel;
     KeyAgreement agreement;
-    Whereabouts whereabouts;
+    PeerEndpoint peer_endpoint;
     Flooder flooder;
     Duration round_trip;  // Of the handshake.
     Instant heard;
@@ -154,7 +154,7 @@ class Adjacency {
     KeyCheck key_check;
     LinkFindings findings;
     FailureProof proof{};  // With which it became suspect.
-    PulseWatch pulses;
+    IdleLinkMonitor pulses;
     Duration lateness_allowed_for{};  // By the verdict of silence.
     std::uint8_t lateness = 0;        // The step of this router's workers.
     bool same_wiring = false;
@@ -182,7 +182,7 @@ class Adjacency {
   void follow_neighbor();
   void send_locators();
   bool seeks_roaming_end() const;
-  bool can_carry_data() const { return can_speak() && session_->whereabouts.of(Channel::kData); }
+  bool can_carry_data() const { return can_speak() && session_->peer_endpoint.of(Channel::kData); }
   void agree_keys(Instant now);
   void roll_keys(Instant now);
   void apply_encrypt_setting(Instant now);
@@ -232,7 +232,7 @@ class Adjacency {
   Instant held_until_{};
   Instant held_unless_known_until_{};
   std::unique_ptr<Session> session_;
-  LinkStanding standing_;
+  FlapDamping damping_;
   bool is_held_ = false;
 };
 

@@ -2,7 +2,7 @@
 // queue with data, so a flood can delay or drop them all while the workers go on hearing the neighbour.
 #pragma once
 
-#include "core/link/health/silence_watch.hpp"
+#include "core/link/health/silence_detector.hpp"
 #include "core/linkstate/settings.hpp"
 
 namespace plantain {

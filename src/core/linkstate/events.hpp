@@ -6,7 +6,7 @@
 #include <variant>
 
 #include "common/base/ip.hpp"
-#include "core/link/base/link_verdict.hpp"
+#include "core/link/base/lane_status.hpp"
 #include "core/wire/advert.hpp"
 
 namespace plantain {

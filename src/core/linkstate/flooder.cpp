@@ -55,7 +55,7 @@ constexpr Duration kSparesTime = 1500ms;
 constexpr int kSpares = 6;
 
 // How many parts continue the run of `first`, of those that are wanted.
-std::size_t run_after(const Advert& first, const Database& database, std::size_t most,
+std::size_t run_after(const Advert& first, const Lsdb& database, std::size_t most,
                       absl::FunctionRef<bool(AdvertKey)> is_wanted) {
   std::size_t parts = 0;
   for (const Advert* last = &first; parts < most && last->lists_nothing(); ++parts) {
@@ -66,10 +66,10 @@ std::size_t run_after(const Advert& first, const Database& database, std::size_t
   return parts;
 }
 
-using Entry = Database::Adverts::const_iterator;
+using Entry = Lsdb::Adverts::const_iterator;
 
 // The first at or after `entry` that is in the range, or the database's end.
-Entry first_in(KeyRange range, Entry entry, const Database::Adverts& adverts) {
+Entry first_in(KeyRange range, Entry entry, const Lsdb::Adverts& adverts) {
   while (range.without_prefixes && entry != adverts.end() && entry->first.holds_prefixes())
     entry = adverts.lower_bound({entry->first.origin, kLoadPart});
   return entry != adverts.end() && KeyRange::number_of(entry->first) <= range.last ? entry : adverts.end();
@@ -116,10 +116,10 @@ std::vector<AdvertKey> Flooder::in_flight_within(KeyRange range) const {
   return keys;
 }
 
-void Flooder::on_summary(const Summary& summary, const Database& database) {
+void Flooder::on_summary(const Summary& summary, const Lsdb& database) {
   const std::vector<AdvertKey> on_their_way = in_flight_within(summary.range);  // It may be a spare copy.
   auto theirs = summary.entries.begin();
-  const Database::Adverts& held = database.adverts();
+  const Lsdb::Adverts& held = database.adverts();
   for (auto ours = first_in(summary.range, held.lower_bound(KeyRange::key_of(summary.range.first)), held);
        ours != held.end(); ours = first_in(summary.range, std::next(ours), held)) {
     const auto& [key, advert] = *ours;
@@ -237,7 +237,7 @@ void Flooder::on_beat(bool is_overdue) {
   for (InFlight& datagram : in_flight_) ++datagram.chances;
 }
 
-void Flooder::on_status(const Status& status, const Database& database, Instant now) {
+void Flooder::on_status(const Status& status, const Lsdb& database, Instant now) {
   if (status.database_digest == database.digest()) due_.clear();
   // While news keeps coming, the neighbour's digest is seldom our present one, but often a recent one.
   if (const auto later = database.stored_since(status.database_digest)) {
@@ -310,7 +310,7 @@ std::size_t Flooder::requeue(const std::function<bool(const InFlight&)>& is_lost
   });
 }
 
-void Flooder::compare_digests(const Database& database, std::uint64_t theirs, Instant now) {
+void Flooder::compare_digests(const Lsdb& database, std::uint64_t theirs, Instant now) {
   const std::uint64_t ours = database.digest();
   const bool is_new = ours == theirs || digests_ != std::pair(ours, theirs);
   digests_ = {ours, theirs};
@@ -330,8 +330,8 @@ void Flooder::compare_digests(const Database& database, std::uint64_t theirs, In
 }
 
 // Rule F5. While news never pauses, digests cannot tell a lost part from one that is on its way.
-void Flooder::summarize_next_slice(const Database& database) {
-  const Database::Adverts& held = database.adverts();
+void Flooder::summarize_next_slice(const Lsdb& database) {
+  const Lsdb::Adverts& held = database.adverts();
   auto end = held.lower_bound(KeyRange::key_of(slice_start_));
   for (std::size_t parts = 0; parts < kPartsPerSlice && end != held.end(); ++parts) ++end;
   const std::uint32_t last = end == held.end() ? UINT32_MAX : KeyRange::number_of(end->first) - 1;
@@ -387,7 +387,7 @@ std::size_t Flooder::datagram_size(std::size_t capacity, Instant now) const {
   return now < small_until_ ? kSmallDatagram : capacity;
 }
 
-Flooder::Load Flooder::fill(Bytes& datagram, std::size_t limit, const Database& database, Instant now) {
+Flooder::Load Flooder::fill(Bytes& datagram, std::size_t limit, const Lsdb& database, Instant now) {
   if (is_summary_next()) return {.summary = fill_summary(datagram, limit, database)};
   if (being_cut_) return {.adverts = {fill_piece(datagram)}};
   Load load;
@@ -424,11 +424,11 @@ AdvertKey Flooder::fill_piece(Bytes& datagram) {
   return key;
 }
 
-KeyRange Flooder::fill_summary(Bytes& datagram, std::size_t limit, const Database& database) {
+KeyRange Flooder::fill_summary(Bytes& datagram, std::size_t limit, const Lsdb& database) {
   const KeyRange due = summary_due_.back();
   summary_due_.pop_back();
   const auto is_due = [&](AdvertKey key) { return KeyRange::number_of(key) <= due.last; };
-  const Database::Adverts& held = database.adverts();
+  const Lsdb::Adverts& held = database.adverts();
   const auto end = held.end();
   auto next = first_in(due, held.lower_bound(KeyRange::key_of(due.first)), held);
   std::size_t parts_left = kMostPartsInRuns;

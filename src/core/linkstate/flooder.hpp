@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "common/base/time.hpp"
-#include "core/linkstate/database.hpp"
+#include "core/linkstate/lsdb.hpp"
 #include "core/linkstate/part_queue.hpp"
 #include "core/linkstate/urgency.hpp"
 #include "core/wire/control_message.hpp"
@@ -37,13 +37,13 @@ class Flooder {
   void on_handshake(Duration round_trip);
   // Before anything is sent. The summary of a million prefixes takes seconds on a slow link (rule F13).
   void put_links_first();
-  void on_summary(const Summary& summary, const Database& database);
+  void on_summary(const Summary& summary, const Lsdb& database);
   // Our database took this version, from anywhere. A refresh only repeats the last under a new sequence.
   void on_stored(AdvertKey key, AdvertVersion version, Urgency urgency, bool is_refresh);
   void hurry_labels(const Advert& part);
   // The neighbour sent us the version that we now hold.
   void on_neighbor_has(AdvertKey key) { due_.erase(key); }
-  void on_status(const Status& status, const Database& database, Instant now);
+  void on_status(const Status& status, const Lsdb& database, Instant now);
   void on_neighbor_beat() { heard_beat_ = true; }
   // Once a beat. `is_overdue` says that an awaited acknowledgement should have come by now.
   void on_beat(bool is_overdue);
@@ -55,7 +55,7 @@ class Flooder {
   // Returns how many datagrams it gave up on and queued again.
   std::size_t expire(Duration beat, Duration quiet_beat, Instant now);
   void resend_unacknowledged();
-  void compare_digests(const Database& database, std::uint64_t theirs, Instant now);
+  void compare_digests(const Lsdb& database, std::uint64_t theirs, Instant now);
 
   bool can_send(Instant now) const;
   // Prefixes wait for this long after what has just been sent (rule F9).
@@ -68,7 +68,7 @@ class Flooder {
   bool avoids_control_port(Instant now) const { return now < avoids_control_port_until_; }
   std::size_t datagram_size(std::size_t capacity, Instant now) const;
   // Appends one item, and more until `datagram` would exceed `limit`. Follow with sent().
-  Load fill(Bytes& datagram, std::size_t limit, const Database& database, Instant now);
+  Load fill(Bytes& datagram, std::size_t limit, const Lsdb& database, Instant now);
   void sent(Load load, Manner manner, std::uint64_t counter, std::size_t bytes, Instant now);
 
   bool has_caught_up() const { return has_summary() && awaited_.empty(); }
@@ -95,7 +95,7 @@ class Flooder {
   void queue_unread_links(Urgency urgency);
   std::size_t count_in_flight(Manner manner) const;
   void queue_spares();
-  void summarize_next_slice(const Database& database);
+  void summarize_next_slice(const Lsdb& database);
   std::vector<AdvertKey> in_flight_within(KeyRange range) const;  // In order.
   void learn_from_late_answers(const Status& status, Instant now);
   bool has_advert_due(Instant now) const;
@@ -104,7 +104,7 @@ class Flooder {
   bool has_link_summary() const { return links_unsummarized_.empty(); }
   bool is_summary_next() const;
   AdvertKey fill_piece(Bytes& datagram);
-  KeyRange fill_summary(Bytes& datagram, std::size_t limit, const Database& database);
+  KeyRange fill_summary(Bytes& datagram, std::size_t limit, const Lsdb& database);
   std::size_t requeue(const std::function<bool(const InFlight&)>& is_lost,
                       Urgency urgency = Urgency::kPressing);
 

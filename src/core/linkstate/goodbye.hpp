@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/linkstate/database.hpp"
+#include "core/linkstate/lsdb.hpp"
 #include "core/wire/down_links.hpp"
 
 namespace plantain {
@@ -13,7 +13,7 @@ enum class Presence : std::uint8_t {
 };
 
 // By `part`, and its router's others in the database.
-inline Presence presence_of(const Advert& part, const Database& database) {
+inline Presence presence_of(const Advert& part, const Lsdb& database) {
   Presence presence = Presence::kStopped;
   for (std::uint16_t number = 0; number < kLinkParts; ++number) {
     const Advert* each = number == part.key().part ? &part : database.find({part.key().origin, number});
@@ -24,7 +24,7 @@ inline Presence presence_of(const Advert& part, const Database& database) {
   return presence;
 }
 
-inline bool is_goodbye(const Advert& part, const Database& database) {
+inline bool is_goodbye(const Advert& part, const Lsdb& database) {
   return presence_of(part, database) == Presence::kStopped;
 }
 

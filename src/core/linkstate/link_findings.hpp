@@ -1,19 +1,19 @@
-// What the workers' inquiries and other routers' advertisements prove of one session's link (rules L11 and
-// L12).
+// What the workers' indirect probes and other routers' advertisements prove of one session's link (rules L11
+// and L12).
 #pragma once
 
 #include <algorithm>
 #include <vector>
 
+#include "core/link/base/lane_status.hpp"
 #include "core/link/base/link_constants.hpp"
-#include "core/link/base/link_verdict.hpp"
 #include "core/wire/advert.hpp"
 
 namespace plantain {
 
 class LinkFindings {
  public:
-  void hear(const LinkVerdict& verdict, Instant now) {
+  void hear(const LaneStatus& verdict, Instant now) {
     findings_.resize(verdict.workers);
     findings_.at(verdict.worker) = verdict.finding;
     strongest_ = std::ranges::max(findings_);

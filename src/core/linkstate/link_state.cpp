@@ -33,7 +33,7 @@ bool has_left(const Adjacency& port) {
 
 // Its first session is coming up, and what is held of the neighbour lists the link to this router's last
 // life.
-bool is_coming_back(const Adjacency& port, RouterId self, const Database& database) {
+bool is_coming_back(const Adjacency& port, RouterId self, const Lsdb& database) {
   const AdvertLink link{port.settings().number, {port.neighbor(), port.settings().neighbor_port}};
   return port.is_coming_up() && port.report().counters.times_down == 0 &&
          (port.knew_an_earlier_life() || database.listed_back(self, link));
@@ -227,8 +227,8 @@ void LinkState::measure_links(Instant now) {
   });
   for (const auto& [number, port] : ports_) {
     if (!port->is_trusted(now) || short_links_.contains(number)) continue;
-    const LinkFigures figures = context_.shell.link_figures(number);
-    if (std::chrono::microseconds(figures.gauges(LinkGauge::kRoundTripMicroseconds)) <= kHarmlessDetour)
+    const LinkStats stats = context_.shell.link_stats(number);
+    if (std::chrono::microseconds(stats.gauges(LinkGauge::kRoundTripMicroseconds)) <= kHarmlessDetour)
       short_links_.insert(number);
   }
 }
@@ -310,7 +310,7 @@ void LinkState::set_carrier(PortNumber port, bool present, Instant now) {
   if (Adjacency* adjacency = find_port(port)) adjacency->set_carrier(present, now);
 }
 
-void LinkState::hear_verdict(const LinkVerdict& verdict, Instant now) {
+void LinkState::hear_verdict(const LaneStatus& verdict, Instant now) {
   if (Adjacency* adjacency = find_port(verdict.port)) adjacency->hear_verdict(verdict, now);
 }
 

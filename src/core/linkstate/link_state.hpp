@@ -33,7 +33,7 @@ class LinkState {
   void receive_pulse(ByteView datagram, const Endpoint& sender, Instant arrived, Instant now);
   void look_for_pulses(Instant now);
   void set_carrier(PortNumber port, bool present, Instant now);
-  void hear_verdict(const LinkVerdict& verdict, Instant now);
+  void hear_verdict(const LaneStatus& verdict, Instant now);
   void reconfigure(RouterSettings settings, Instant now);
   void learn_prefixes(PrefixDelta delta) { originator_.prefixes().learn(std::move(delta)); }
   void report_load(AdvertContent content) { originator_.describe_load(std::move(content)); }
@@ -75,7 +75,7 @@ class LinkState {
 
   const RouterSettings& settings() const { return context_.settings; }
   const Overflow& overflow() const { return context_.overflow; }
-  const Database& database() const { return context_.database; }
+  const Lsdb& database() const { return context_.database; }
   const Ports& ports() const { return ports_; }
   // No default route crosses this router, and either of its two links leads anywhere (rule F6).
   bool is_stub() { return short_links_.size() == 2 && context_.neighborhood.is_bypassed(settings().id); }

@@ -86,7 +86,7 @@ Bytes count_alarms(const AdvertContent& before, std::span<const AdvertLink> link
 
 }  // namespace
 
-Originator::Originator(RouterId self, SequenceHints hints, const Database& database, LinkStateShell& shell)
+Originator::Originator(RouterId self, SequenceHints hints, const Lsdb& database, LinkStateShell& shell)
     : self_(self), database_(database), shell_(shell), sequence_{first_sequence(hints)} {}
 
 AdvertContent Originator::content_of(std::uint16_t part) const {

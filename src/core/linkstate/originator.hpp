@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "core/linkstate/database.hpp"
+#include "core/linkstate/lsdb.hpp"
 #include "core/linkstate/prefix_layout.hpp"
 #include "core/linkstate/settings.hpp"
 #include "core/linkstate/shell.hpp"
@@ -21,7 +21,7 @@ namespace plantain {
 class Originator {
  public:
   // `database` holds what was last originated.
-  Originator(RouterId self, SequenceHints hints, const Database& database, LinkStateShell& shell);
+  Originator(RouterId self, SequenceHints hints, const Lsdb& database, LinkStateShell& shell);
 
   // `restarting` are the links that are out only until their new sessions are up.
   void describe_links(const RouterSettings& settings, std::span<const AdvertLink> links,
@@ -73,7 +73,7 @@ class Originator {
   std::vector<std::pair<std::uint16_t, Sequence>> number_changed_parts();
 
   RouterId self_;
-  const Database& database_;
+  const Lsdb& database_;
   LinkStateShell& shell_;
 
   Sequence sequence_;

@@ -7,14 +7,14 @@
 
 #include <vector>
 
-#include "core/linkstate/database.hpp"
+#include "core/linkstate/lsdb.hpp"
 #include "core/linkstate/shell.hpp"
 
 namespace plantain {
 
 class Overflow {
  public:
-  Overflow(const Database& database, LinkStateShell& shell) : database_(database), shell_(shell) {}
+  Overflow(const Lsdb& database, LinkStateShell& shell) : database_(database), shell_(shell) {}
 
   // Of another router's part that is news. If it is refused, the digests differ, and it comes again.
   bool admits(const Advert& part, PortNumber from, Instant now);
@@ -46,7 +46,7 @@ class Overflow {
 
   bool has_room(const Advert& part);
 
-  const Database& database_;
+  const Lsdb& database_;
   LinkStateShell& shell_;
   std::size_t held_ = 0;       // Prefixes in the database,
   std::size_t lingering_ = 0;  // those that left it but stay in the table while their owner lacks parts (T7),

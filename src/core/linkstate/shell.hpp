@@ -5,7 +5,7 @@
 
 #include "common/base/bytes.hpp"
 #include "common/base/time.hpp"
-#include "core/link/base/link_figures.hpp"
+#include "core/link/base/link_stats.hpp"
 #include "core/linkstate/events.hpp"
 #include "core/wire/datagram.hpp"
 
@@ -32,7 +32,7 @@ class LinkStateShell {
   // The workers should find out at once whether the neighbour still answers.
   virtual void check_link(PortNumber port) = 0;
   // Of all workers together. Empty if the port never had a session.
-  virtual LinkFigures link_figures(PortNumber port) const = 0;
+  virtual LinkStats link_stats(PortNumber port) const = 0;
   // The copy to store. Simulated routers share theirs.
   virtual Advert copy_to_keep(const Advert& advert) { return advert; }
   // Whether the process could take so many more bytes (rule F15).

@@ -6,7 +6,7 @@
 
 #include <vector>
 
-#include "core/linkstate/database.hpp"
+#include "core/linkstate/lsdb.hpp"
 
 namespace plantain {
 
@@ -15,7 +15,7 @@ inline constexpr std::uint64_t kTombstoneLead = std::uint64_t{1} << 45;
 
 class Tombstones {
  public:
-  explicit Tombstones(const Database& database) : database_(database) {}
+  explicit Tombstones(const Lsdb& database) : database_(database) {}
 
   Advert make_for(RouterId router) const;
   // The database stored this part.
@@ -28,7 +28,7 @@ class Tombstones {
  private:
   const Advert* find(RouterId router) const;
 
-  const Database& database_;
+  const Lsdb& database_;
   absl::btree_map<RouterId, std::uint16_t> next_part_;  // Where each router's older parts may begin.
 };
 

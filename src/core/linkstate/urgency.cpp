@@ -13,7 +13,7 @@ namespace {
 // The link as it counts, by rules T1 and T2, if `router` lists it so. Suspect differs from
 // withdrawn: only a router that cannot be reached at all yields its prefixes to shorter ones (rule T5).
 std::optional<AdvertLink> as_it_counts(RouterId router, std::optional<AdvertLink> link,
-                                       const Database& database) {
+                                       const Lsdb& database) {
   const std::optional<AdvertLink> back = link ? database.listed_back(router, *link) : std::nullopt;
   if (!back) return std::nullopt;
   link->condition = std::max(link->condition, back->condition);
@@ -57,7 +57,7 @@ Effect::Kind kind_of(const std::optional<AdvertLink>& was, const std::optional<A
 
 }  // namespace
 
-Effect Effect::of(const Advert& advert, const Database& database) {
+Effect Effect::of(const Advert& advert, const Lsdb& database) {
   const AdvertKey key = advert.key();
   const Advert* held = database.find(key);
   if (held == nullptr) return {Kind::kOther};

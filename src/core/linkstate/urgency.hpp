@@ -7,7 +7,7 @@
 
 #include <vector>
 
-#include "core/linkstate/database.hpp"
+#include "core/linkstate/lsdb.hpp"
 
 namespace plantain {
 
@@ -32,7 +32,7 @@ struct Effect {
     kOther,
   };
 
-  static Effect of(const Advert& advert, const Database& database);
+  static Effect of(const Advert& advert, const Lsdb& database);
   Urgency urgency() const;
 
   Kind kind = Kind::kNone;
@@ -44,7 +44,7 @@ struct Effect {
 // Remembers whom this router's neighbours have clean links to.
 class Neighborhood {
  public:
-  explicit Neighborhood(const Database& database) : database_(database) {}
+  explicit Neighborhood(const Lsdb& database) : database_(database) {}
 
   // The database stored this part.
   void forget(AdvertKey key);
@@ -77,7 +77,7 @@ class Neighborhood {
   const Links& links_of(RouterId router);
   std::optional<std::uint32_t> listed_cost(RouterId router, RouterId other);
 
-  const Database& database_;
+  const Lsdb& database_;
   absl::btree_map<RouterId, Links> links_;
   // Answers that hold while no entry of that changes.
   absl::btree_map<RouterId, bool> bypassed_;

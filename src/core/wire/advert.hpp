@@ -75,7 +75,7 @@ constexpr LinkCondition known_condition(LinkCondition stated) {
 // What a router knows of a suspect link beyond its silence. It is added to kSuspect on the wire.
 enum class FailureProof : std::uint8_t {
   kNone,
-  kCut,         // The neighbour answers by a way round (rule L11).
+  kCut,         // The neighbour answers by an alternate path (rule L11).
   kRouterLost,  // Others of its neighbours have lost it too (rule L12).
 };
 inline constexpr unsigned kFailureProofs = 3;

@@ -1,5 +1,5 @@
 // The body of a data datagram: a prefix, then a piece of the link's stream of records, one per packet.
-// docs/wire-data.md has the layout.
+// docs/reference/wire-data.md has the layout.
 #pragma once
 
 #include <utility>

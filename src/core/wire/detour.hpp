@@ -1,6 +1,6 @@
 // The payload of a record that carries a report round its link, by ports that its sender has chosen (rule
-// L11). Only reports travel so: customers' packets keep to paths and default routes. docs/wire-data.md has
-// the layout.
+// L11). Only reports travel so: customers' packets keep to paths and default routes.
+// docs/reference/wire-data.md has the layout.
 #pragma once
 
 #include <optional>
@@ -14,13 +14,13 @@ namespace plantain {
 struct Detour {
   enum class Errand : std::uint8_t {
     kReport,
-    kInquiry,     // The last router before the neighbour turns it back if it has lost the neighbour too.
-    kTurnedBack,  // It holds no report.
+    kIndirectProbe,  // The last router before the neighbour turns it back if it has lost the neighbour too.
+    kTurnedBack,     // It holds no report.
   };
 
   Errand errand{};
-  PortNumber link{};        // These two name an inquiry to the router that made it:
-  std::uint64_t stamp = 0;  // its port for the link, and the inquiry's stamp.
+  PortNumber link{};        // These two name an indirect probe to the router that made it:
+  std::uint64_t stamp = 0;  // its port for the link, and the indirect probe's stamp.
   ByteView ports;           // From its sender on.
   ByteView report;
 };

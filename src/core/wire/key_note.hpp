@@ -1,5 +1,5 @@
 // All that one end of a session has to say about encryption (rules S9 to S11). Each note replaces the last,
-// so none depends on another's arrival. docs/wire-format.md has the layout.
+// so none depends on another's arrival. docs/reference/wire-format.md has the layout.
 #pragma once
 
 #include <optional>

@@ -17,8 +17,8 @@ enum class ReportItemType : std::uint8_t {
   kMoreGaps,
   kDroppedHere,
   kGrant,
-  kInquiry = 16,
-  kTestimony
+  kIndirectProbe = 16,
+  kIndirectReply
 };
 
 template <typename WriteBody>
@@ -125,12 +125,12 @@ bool read_item(ReportItemType type, ByteReader item, ClassReport& report) {
       report.is_overloaded = true;
       report.is_behind = !item.at_end() && (item.read<std::uint8_t>() & 1) != 0;
       break;
-    case ReportItemType::kInquiry:
-      report.inquiry = {item.read<std::uint64_t>(), (item.read<std::uint8_t>() & 1) != 0,
-                        item.read<std::uint64_t>()};
+    case ReportItemType::kIndirectProbe:
+      report.indirect_probe = {item.read<std::uint64_t>(), (item.read<std::uint8_t>() & 1) != 0,
+                               item.read<std::uint64_t>()};
       break;
-    case ReportItemType::kTestimony:
-      report.testimony = {item.read<std::uint64_t>(), (item.read<std::uint8_t>() & 1) != 0};
+    case ReportItemType::kIndirectReply:
+      report.indirect_reply = {item.read<std::uint64_t>(), (item.read<std::uint8_t>() & 1) != 0};
       break;
     default:
       break;
@@ -170,12 +170,14 @@ void append_link_report(Bytes& out, const LinkReport& report) {
       append_item(out, ReportItemType::kDroppedHere, index, [&] { append(out, part.dropped_here); });
     if (const auto& grant = part.grant)
       append_item(out, ReportItemType::kGrant, index, [&] { append(out, *grant); });
-    if (const auto& inquiry = part.inquiry) {
-      append_item(out, ReportItemType::kInquiry, index,
-                  [&] { append(out, inquiry->stamp, inquiry->is_repeated, inquiry->last_direct); });
+    if (const auto& indirect_probe = part.indirect_probe) {
+      append_item(out, ReportItemType::kIndirectProbe, index, [&] {
+        append(out, indirect_probe->stamp, indirect_probe->is_repeated, indirect_probe->last_direct);
+      });
     }
-    if (const auto& word = part.testimony)
-      append_item(out, ReportItemType::kTestimony, index, [&] { append(out, word->stamp, word->is_deaf); });
+    if (const auto& word = part.indirect_reply)
+      append_item(out, ReportItemType::kIndirectReply, index,
+                  [&] { append(out, word->stamp, word->is_deaf); });
   }
 }
 

@@ -1,6 +1,6 @@
 // The body of a report: what one end of a lane tells the other about its data. Every field is a fact that
-// stays true, so reports may be lost, reordered or sent round by another way. docs/wire-data.md has the
-// layout.
+// stays true, so reports may be lost, reordered or sent round by another way. docs/reference/wire-data.md has
+// the layout.
 #pragma once
 
 #include <array>
@@ -58,14 +58,16 @@ struct Limits {
   std::uint64_t fence = 0;  // Refuse all up to this, and say which had been accepted.
 };
 
-// Asks, by a way round, for a sign over the link and a testimony by a way round (rule L11).
-struct Inquiry {
-  std::uint64_t stamp = 0;   // The sender's own, to be echoed.
-  bool is_repeated = false;  // The cheapest way round may have failed too, so the answer should take several.
-  std::uint64_t last_direct = 0;  // The counter of its last report over the link, before its first inquiry.
+// Asks, by an alternate path, for a sign over the link and an indirect reply by an alternate path (rule L11).
+struct IndirectProbe {
+  std::uint64_t stamp = 0;  // The sender's own, to be echoed.
+  bool is_repeated =
+      false;  // The cheapest alternate path may have failed too, so the answer should take several.
+  std::uint64_t last_direct =
+      0;  // The counter of its last report over the link, before its first indirect probe.
 };
 
-struct Testimony {
+struct IndirectReply {
   std::uint64_t stamp = 0;
   bool is_deaf = false;  // That report had not come, and nothing else had just come over the link.
 };
@@ -79,8 +81,9 @@ struct ClassReport {
   std::uint32_t dropped_here = 0;  // How many went missing while the reporter's socket was dropping.
   bool is_overloaded = false;      // The reporter's socket has lately overflowed.
   bool is_behind = false;          // And it cannot keep up.
-  std::optional<Inquiry> inquiry;  // These three are of the whole lane, and stand in the first class.
-  std::optional<Testimony> testimony;
+  std::optional<IndirectProbe>
+      indirect_probe;  // These three are of the whole lane, and stand in the first class.
+  std::optional<IndirectReply> indirect_reply;
   std::optional<std::uint64_t> grant;  // In bytes a second (rule L9). 0 sets no limit.
 };
 

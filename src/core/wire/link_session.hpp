@@ -60,7 +60,7 @@ struct LinkSession {
   struct Shared {
     std::atomic<Instant> line_free_at;  // See Pacer,
     std::array<std::atomic<Instant>, kTrafficClasses> class_free_at;
-    std::atomic<Instant> heard;  // and SilenceWatch.
+    std::atomic<Instant> heard;  // and SilenceDetector.
     std::atomic<Instant> answered;
     std::atomic<Instant> strained;
     std::atomic<Instant> beat_heard;  // By the control thread.
@@ -72,8 +72,8 @@ struct LinkSession {
     std::atomic<Duration> answer_spacing;
     std::atomic<Instant> next_specimen;        // When one of them may next send one.
     std::atomic<std::uint32_t> size_findings;  // How often any stream has found large datagrams lost.
-    std::atomic<std::uint64_t> turned_back;    // The stamp of the last inquiry that was (rule L12).
-    std::atomic<Instant> busy_until;           // These three are LinkRest's and PulseWatch's.
+    std::atomic<std::uint64_t> turned_back;    // The stamp of the last indirect probe that was (rule L12).
+    std::atomic<Instant> busy_until;           // These three are LinkRest's and IdleLinkMonitor's.
     std::atomic<bool> is_watched;
     std::atomic<std::uint32_t> pulses_missed;
     std::mutex mutex;

@@ -1,5 +1,5 @@
 // The path ID: a path's outgoing ports, its legacy stretches and a hash of the whole path. Decoding
-// reads no topology, so an ID means the same everywhere. docs/wire-data.md has the layout.
+// reads no topology, so an ID means the same everywhere. docs/reference/wire-data.md has the layout.
 #pragma once
 
 #include <optional>

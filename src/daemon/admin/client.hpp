@@ -11,7 +11,7 @@
 //   {"command": "drain"} and {"command": "undrain"}, for the router or, with "port", for a link
 //   {"command": "reload"}
 //
-// docs/operations.md lists the other requests.
+// docs/guide/operations.md lists the other requests.
 #pragma once
 
 #include <filesystem>

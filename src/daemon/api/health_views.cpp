@@ -92,8 +92,8 @@ json neighbors_view(const HealthSnapshot& health, const Directory& directory) {
   for (const PortReport& port : health.ports) {
     const auto& traffic = health.data.forwarding.ports[raw(port.settings.number)];
     const bool lacks_interface = health.missing_interfaces.contains(port.settings.number);
-    const LinkFigures& figures = health.figures_of(port);
-    const auto gauge = [&](LinkGauge name) { return static_cast<double>(figures.gauges(name)); };
+    const LinkStats& stats = health.stats_of(port);
+    const auto gauge = [&](LinkGauge name) { return static_cast<double>(stats.gauges(name)); };
     const double rate = health.rate_of(port);
     json counters = control_counters(port.counters);
     counters.update({{"packets_in", traffic.packets_in.value()},
@@ -118,11 +118,11 @@ json neighbors_view(const HealthSnapshot& health, const Directory& directory) {
          {"round_trip_ms", gauge(LinkGauge::kRoundTripMicroseconds) / 1e3},
          {"loss", gauge(LinkGauge::kLossPerMillion) / 1e6},
          {"queue_ms", gauge(LinkGauge::kQueueMicroseconds) / 1e3},
-         {"queue_bytes", figures.gauges(LinkGauge::kQueuedBytes)},
+         {"queue_bytes", stats.gauges(LinkGauge::kQueuedBytes)},
          {"sending_mbps", gauge(LinkGauge::kSentBytesPerSecond) * 8 / 1e6},
          {"rate_mbps", rate > 0 ? json(rate * 8 / 1e6) : json()},
          {"fullness", rate > 0 ? json(health.fullness_of(port)) : json()},
-         {"link", by_name(figures.events)},
+         {"link", by_name(stats.events)},
          {"counters", counters}});
   }
   return result;

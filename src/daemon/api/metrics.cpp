@@ -171,7 +171,7 @@ void write_ports(Exposition& out, const HealthSnapshot& health) {
       out.sample(word == kStandbyWords.at(raw(state)), label("port", raw(port)) + ',' + label("state", word));
   }
   const auto millionths = [&](LinkGauge gauge) {
-    return [&, gauge](Port p) { return static_cast<double>(health.figures_of(p).gauges(gauge)) / 1e6; };
+    return [&, gauge](Port p) { return static_cast<double>(health.stats_of(p).gauges(gauge)) / 1e6; };
   };
   each_port("link_round_trip_seconds", "The shortest of the last few.",
             millionths(LinkGauge::kRoundTripMicroseconds));
@@ -187,7 +187,7 @@ void write_ports(Exposition& out, const HealthSnapshot& health) {
             [&](Port p) { return health.price_of(p); });
   out.family("link_events_total", "What the data path has sent, repaired, dropped and marked.");
   for (Port port : health.ports) {
-    health.figures_of(port).events.for_each([&](std::string_view event, std::uint64_t count) {
+    health.stats_of(port).events.for_each([&](std::string_view event, std::uint64_t count) {
       out.sample(count, label("port", raw(port.settings.number)) + ',' + label("event", event));
     });
   }
@@ -237,18 +237,18 @@ void write_pairs(Exposition& out, const ListedPairs& pairs) {
     out.sample(packets.lost, labels + ',' + label("fate", "lost"));
     out.sample(packets.unknown, labels + ',' + label("fate", "unknown"));
   };
-  const auto labels_of = [&](const PairFigures& row) {
+  const auto labels_of = [&](const PairStats& row) {
     return fmt::format("{},{},{}", label("to", pairs.names.at(row.to)), label("to_id", raw(row.to)),
                        label("class", kTrafficClassWords.at(raw(row.traffic_class))));
   };
   out.family("pair_packets_total", "Customers' packets for the busiest and the lossiest egresses.");
-  for (const PairFigures& row : pairs.rows) fates(row.total, labels_of(row));
+  for (const PairStats& row : pairs.rows) fates(row.total, labels_of(row));
   out.family("pair_delay_seconds", "Their latest mean delay, one way, where it is known.");
-  for (const PairFigures& row : pairs.rows) {
+  for (const PairStats& row : pairs.rows) {
     if (row.delay) out.sample(*row.delay, labels_of(row));
   }
   out.family("pair_behind_seconds", "The age of the oldest of them that is not yet counted.");
-  for (const PairFigures& row : pairs.rows) out.sample(row.behind / 1.0s, labels_of(row));
+  for (const PairStats& row : pairs.rows) out.sample(row.behind / 1.0s, labels_of(row));
   out.family("pairs_left_out", "Egresses and classes that are not listed.").sample(pairs.left_out);
   out.family("all_pairs_packets_total", "Customers' packets for all egresses, listed or not.");
   for (std::size_t index = 0; index < kTrafficClasses; ++index)

@@ -10,15 +10,15 @@ constexpr std::ptrdiff_t kLossiestListed = 32;
 
 }  // namespace
 
-nlohmann::json pairs_view(const std::vector<PairFigures>& figures, std::uint64_t unread,
+nlohmann::json pairs_view(const std::vector<PairStats>& stats, std::uint64_t unread,
                           std::optional<RouterId> egress, const Directory& directory) {
   using nlohmann::json;
   const std::map<RouterId, std::string> names = directory.unique_names();
   // What was never read may have been for any pair.
   PacketFates all{.unknown = unread};
-  for (const PairFigures& row : figures) all.delivered += row.total.sent();
+  for (const PairStats& row : stats) all.delivered += row.total.sent();
   json pairs = json::array();
-  for (PairFigures row : figures) {
+  for (PairStats row : stats) {
     if (!names.contains(row.to) || egress.value_or(row.to) != row.to) continue;
     const bool is_overdue = row.behind > PairMeter::kMostBehind;
     if (is_overdue) {
@@ -41,15 +41,14 @@ nlohmann::json pairs_view(const std::vector<PairFigures>& figures, std::uint64_t
   return pairs;
 }
 
-ListedPairs::ListedPairs(std::vector<PairFigures> all) {
-  for (const PairFigures& row : all) totals.at(raw(row.traffic_class)) += row.total;
+ListedPairs::ListedPairs(std::vector<PairStats> all) {
+  for (const PairStats& row : all) totals.at(raw(row.traffic_class)) += row.total;
   const auto lossiest = all.begin() + std::min(kBusiestListed, std::ssize(all));
   const auto end = all.begin() + std::min(kBusiestListed + kLossiestListed, std::ssize(all));
   std::ranges::nth_element(all, lossiest, std::greater(),
-                           [](const PairFigures& row) { return row.total.sent(); });
-  std::ranges::nth_element(lossiest, end, all.end(), std::greater(), [](const PairFigures& row) {
-    return std::pair(row.total.lost, row.total.sent());
-  });
+                           [](const PairStats& row) { return row.total.sent(); });
+  std::ranges::nth_element(lossiest, end, all.end(), std::greater(),
+                           [](const PairStats& row) { return std::pair(row.total.lost, row.total.sent()); });
   rows.assign(all.begin(), end);
   left_out = all.size() - rows.size();
 }

@@ -175,10 +175,9 @@ HealthSnapshot Requests::health() {
 }
 
 ListedPairs Requests::listed_pairs() {
-  ListedPairs listed(
-      router_.inbox().call([&] { return router_.pair_meter().figures(Instant::clock::now()); }));
+  ListedPairs listed(router_.inbox().call([&] { return router_.pair_meter().stats(Instant::clock::now()); }));
   router_.inbox().call([&] {
-    for (const PairFigures& row : listed.rows) listed.names[row.to] = router_.name_of(row.to);
+    for (const PairStats& row : listed.rows) listed.names[row.to] = router_.name_of(row.to);
   });
   return listed;
 }
@@ -188,14 +187,14 @@ json Requests::pairs(const json& request) {
   std::optional<RouterId> egress;
   if (request.contains("router")) egress = views.resolve(text_of(request, "router"));
   const bool must_catch_up = !request.contains("catch_up") || flag_of(request, "catch_up");
-  const auto [figures, is_catching_up] = router_.inbox().call([&] {
+  const auto [stats, is_catching_up] = router_.inbox().call([&] {
     PairMeter& meter = router_.pair_meter();
     if (must_catch_up) meter.catch_up(egress, Instant::clock::now());
-    return std::pair(meter.figures(Instant::clock::now()), meter.is_catching_up());
+    return std::pair(meter.stats(Instant::clock::now()), meter.is_catching_up());
   });
   const std::uint64_t unread = health().data.unread;
   return {{"from", views.directory().unique_names().at(views.self())},
-          {"pairs", pairs_view(figures, unread, egress, views.directory())},
+          {"pairs", pairs_view(stats, unread, egress, views.directory())},
           {"unread", unread},
           {"is_catching_up", is_catching_up}};
 }

@@ -1,4 +1,4 @@
-// The [igp] section. See docs/stock-routers.md.
+// The [igp] section. See docs/guide/stock-routers.md.
 #pragma once
 
 #include <filesystem>

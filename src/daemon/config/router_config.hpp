@@ -1,4 +1,4 @@
-// Everything that one plantaind is told by its configuration file. See docs/configuration.md.
+// Everything that one plantaind is told by its configuration file. See docs/reference/configuration.md.
 #pragma once
 
 #include <filesystem>

@@ -34,7 +34,7 @@ bool awaits_restart_of(const Advert& part, RouterId neighbor) {
   return false;
 }
 
-std::optional<AdvertLink> first_link_in_use(const Advert& part, const Database& database) {
+std::optional<AdvertLink> first_link_in_use(const Advert& part, const Lsdb& database) {
   for (const AdvertLink link : part.links()) {
     if (database.listed_back(part.key().origin, link)) return link;
   }
@@ -56,7 +56,7 @@ void History::await(Address link, const Source& source) {
 }
 
 // What a starting router is told of the network as it stands is no change.
-void History::read(const Advert& advert, const Database& database, const Graph& installed, Instant now) {
+void History::read(const Advert& advert, const Lsdb& database, const Graph& installed, Instant now) {
   const AdvertKey key = advert.key();
   const Advert* held = database.find(key);
   if (begins_new_life(advert) && !advert.is_retired() && key.origin != self_) {
@@ -157,7 +157,7 @@ void History::read_link(const std::optional<AdvertLink>& was, const std::optiona
   await(std::min(near, link.far_end), source);
 }
 
-void History::read_load(const Advert& advert, const Database& database, Instant now) {
+void History::read_load(const Advert& advert, const Lsdb& database, Instant now) {
   const RouterId router = advert.key().origin;
   const auto tell = [&](const LinkPrice& load) {
     const Advert* part = database.find({router, part_of(load.port)});

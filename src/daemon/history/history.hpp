@@ -8,7 +8,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "core/forward/forwarding_table.hpp"
-#include "core/linkstate/database.hpp"
+#include "core/linkstate/lsdb.hpp"
 #include "core/routing/graph.hpp"
 #include "daemon/history/event.hpp"
 #include "daemon/history/prefix_tally.hpp"
@@ -22,7 +22,7 @@ class History {
   History(RouterId self, Instant now);
 
   // `database` has yet to store it. `installed` is the view that routes are computed on.
-  void read(const Advert& advert, const Database& database, const Graph& installed, Instant now);
+  void read(const Advert& advert, const Lsdb& database, const Graph& installed, Instant now);
   // Gives the cause of what this router advertises next.
   void note_port(const LinkChanged& change) { causes_[raw(change.port)] = change.cause; }
   void note(RouterNews::Kind kind, Instant now) { add(RouterNews{self_, kind}, now); }
@@ -46,7 +46,7 @@ class History {
   struct Source {
     const Advert& held;
     const Advert& advert;
-    const Database& database;
+    const Lsdb& database;
     const Graph& installed;
     Instant now;
   };
@@ -66,7 +66,7 @@ class History {
   void read_links(const Source& source);
   void read_link(const std::optional<AdvertLink>& was, const std::optional<AdvertLink>& is,
                  const Source& source);
-  void read_load(const Advert& advert, const Database& database, Instant now);
+  void read_load(const Advert& advert, const Lsdb& database, Instant now);
   bool hides_a_change(const RouteTable& next) const;
   void compare_reach();
 

@@ -106,8 +106,8 @@ void CustomerSide::watch(const std::shared_ptr<Inbox>& inbox, ControlPlane& plan
   };
   if (table_) plane.begin_first_reading();
   watch_.emplace(device_, table_,
-                 HostWatch::Listener{device_changed, routes_changed, circuits_failed, table_read,
-                                     limit_crossed, take_tunnels, take_own_sources, ipv6_changed});
+                 HostMonitor::Listener{device_changed, routes_changed, circuits_failed, table_read,
+                                       limit_crossed, take_tunnels, take_own_sources, ipv6_changed});
   brief_watch();
 }
 

@@ -6,7 +6,7 @@
 #include "core/forward/prefix_cover.hpp"
 #include "core/forward/prefix_routes.hpp"
 #include "daemon/config/router_config.hpp"
-#include "daemon/host/host_watch.hpp"
+#include "daemon/host/host_monitor.hpp"
 #include "daemon/host/kernel_status.hpp"
 #include "daemon/process/inbox.hpp"
 
@@ -71,7 +71,7 @@ class CustomerSide {
   bool is_leaving_ = false;
   bool is_device_up_ = true;
   bool has_ipv6_ = true;  // The device.
-  std::optional<HostWatch> watch_;
+  std::optional<HostMonitor> watch_;
   // Each from when it is first needed. The installer ends first, since an exit has little time.
   std::unique_ptr<TableFollower> follower_;
   std::unique_ptr<TableInstaller> installer_;

@@ -6,7 +6,7 @@
 
 namespace plantain {
 
-void IcmpSourceCheck::run(const TunDevice& device, FirewallWatch& firewall) const {
+void IcmpSourceCheck::run(const TunDevice& device, FirewallMonitor& firewall) const {
   if (!policy) return;
   const bool may_firewall_refuse = firewall.may_filter_by_route();
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {

@@ -15,7 +15,7 @@ struct IcmpSourceCheck {
   std::vector<IpAddress> configured;
 
   // Tells the policy, and the log, whether the host takes errors from each of its sources.
-  void run(const TunDevice& device, FirewallWatch& firewall) const;
+  void run(const TunDevice& device, FirewallMonitor& firewall) const;
 };
 
 // The ports whose links are tunnels that the host would send into the device, and so through the network

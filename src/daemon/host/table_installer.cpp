@@ -11,9 +11,9 @@ void TableInstaller::avoid(std::shared_ptr<const DetourTest> is_detour) {
 
 // A border withdraws when the others would give it up.
 void TableInstaller::guard(RouterId router, Duration dead) {
-  sentinel_.guard(has_igp_ ? Sentinel::Order{router, false, CaptureLease::kLength}
-                           : Sentinel::Order{router, true, dead + SteadyRoutes::kRemovalDelay,
-                                             SteadyRoutes::kRemovalDelay});
+  supervisor_.guard(has_igp_ ? Supervisor::Order{router, false, CaptureLease::kLength}
+                             : Supervisor::Order{router, true, dead + SteadyRoutes::kRemovalDelay,
+                                                 SteadyRoutes::kRemovalDelay});
 }
 
 // Most forwarding tables differ only in their paths, and wake nobody.

@@ -2,7 +2,7 @@
 // reading of a large table.
 #pragma once
 
-#include "daemon/host/sentinel.hpp"
+#include "daemon/host/supervisor.hpp"
 #include "runtime/fib/border_table.hpp"
 #include "runtime/fib/installed_table.hpp"
 #include "runtime/tun/tun_device.hpp"
@@ -55,10 +55,10 @@ class TableInstaller {
   std::optional<InstalledTable> beside_igp_;
   std::optional<BorderTable> beside_bgp_;
   StepThread thread_{"install", {}, [this] { return step(); }};
-  Sentinel sentinel_{device_, [this] {
-                       has_lost_routes_ = true;
-                       thread_.wake();
-                     }};
+  Supervisor supervisor_{device_, [this] {
+                           has_lost_routes_ = true;
+                           thread_.wake();
+                         }};
 };
 
 }  // namespace plantain

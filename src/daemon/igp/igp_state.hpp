@@ -41,7 +41,7 @@ struct IgpState {
 };
 
 void log_changes(const IgpState& before, const IgpState& after);
-// In the form of docs/topologies.md. Throws InputError while there is none.
+// In the form of docs/guide/topologies.md. Throws InputError while there is none.
 nlohmann::json igp_map_view(const IgpState& state);
 nlohmann::json igp_view(const IgpState& state, std::span<const PortReport> reports,
                         const Directory& directory);

@@ -14,7 +14,7 @@
 #include "daemon/api/requests.hpp"
 #include "daemon/config/network_check.hpp"
 #include "daemon/config/words.hpp"
-#include "daemon/host/sentinel.hpp"
+#include "daemon/host/supervisor.hpp"
 #include "daemon/process/exit_deadline.hpp"
 #include "daemon/process/keeper.hpp"
 #include "daemon/process/logging.hpp"
@@ -133,7 +133,7 @@ int run(const DaemonProgram& program, int argc, char** argv) {
 
 int run_daemon(const DaemonProgram& program, int argc, char** argv) try {
   if (argv[0] == kKeeperName) return run_keeper();
-  return argv[0] == kSentinelName ? run_sentinel() : run(program, argc, argv);
+  return argv[0] == kSupervisorName ? run_supervisor() : run(program, argc, argv);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s: %s\n", program.name, error.what());
   return dynamic_cast<const InputError*>(&error) != nullptr ? kBadInput : kFailed;

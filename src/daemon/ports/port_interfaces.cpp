@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "common/input/input_error.hpp"
-#include "daemon/ports/carrier_watch.hpp"
+#include "daemon/ports/carrier_monitor.hpp"
 
 namespace plantain {
 

@@ -9,7 +9,7 @@
 #include "common/base/pages.hpp"
 #include "common/base/spare_memory.hpp"
 #include "common/base/thread_priority.hpp"
-#include "core/linkstate/pulse_watch.hpp"
+#include "core/linkstate/idle_link_monitor.hpp"
 #include "core/wire/features.hpp"
 #include "daemon/config/own_profile.hpp"
 #include "daemon/igp/igp_agent.hpp"
@@ -192,7 +192,7 @@ void Router::take_turn(const std::function<void()>& on_hangup) {
   if (ready & kInterfaces) update_carrier();
   if (ready & kProbeAnswers) prober_.take_answers();
   if (ready & kVerdicts) {
-    for (const LinkVerdict& verdict : data_.take_verdicts()) plane_.hear_verdict(verdict, now_);
+    for (const LaneStatus& verdict : data_.take_verdicts()) plane_.hear_verdict(verdict, now_);
   }
   if (ready & kInbox) inbox_->run_waiting();
   if (const std::optional<std::set<Drain>> drains = state_.advance(now_)) {
@@ -310,14 +310,14 @@ void Router::handle_signals(const std::function<void()>& on_hangup) {
 }
 
 void Router::update_carrier() {
-  if (!carrier_watch_ && !interfaces_.empty()) {
-    poller_.watch_input(carrier_watch_.emplace().descriptor(), kInterfaces);
+  if (!carrier_monitor_ && !interfaces_.empty()) {
+    poller_.watch_input(carrier_monitor_.emplace().descriptor(), kInterfaces);
   }
-  if (carrier_watch_) carrier_watch_->discard_notices();
+  if (carrier_monitor_) carrier_monitor_->discard_notices();
   if (interfaces_.look_up()) change_settings(settings());
   for (const PortSettings& port : settings().ports) {
     const std::string* interface = interfaces_.name_of(port.number);
-    const bool real = interface == nullptr || carrier_watch_->has_carrier(*interface);
+    const bool real = interface == nullptr || carrier_monitor_->has_carrier(*interface);
     plane_.set_carrier(port.number,
                        real && underlay_.has_carrier(port.number) && !customers_.swallows(port.number), now_);
   }
@@ -388,7 +388,7 @@ RouterSettings Router::with_presumed_drains(RouterSettings settings) {
 Duration Router::settling_time() const {
   std::uint64_t longest = 0;
   for (const PortSettings& port : settings().ports)
-    longest = std::max(longest, link_figures(port.number).gauges(LinkGauge::kRoundTripMicroseconds));
+    longest = std::max(longest, link_stats(port.number).gauges(LinkGauge::kRoundTripMicroseconds));
   return settings().timers.settling() + std::chrono::microseconds(longest);
 }
 

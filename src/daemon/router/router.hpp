@@ -9,12 +9,12 @@
 #include <optional>
 
 #include "core/control/control_plane.hpp"
-#include "core/control/stop_watch.hpp"
+#include "core/control/shutdown_monitor.hpp"
 #include "core/forward/pair_meter.hpp"
 #include "daemon/config/router_config.hpp"
 #include "daemon/host/customer_side.hpp"
 #include "daemon/host/succession.hpp"
-#include "daemon/ports/carrier_watch.hpp"
+#include "daemon/ports/carrier_monitor.hpp"
 #include "daemon/ports/link_sockets.hpp"
 #include "daemon/ports/port_interfaces.hpp"
 #include "daemon/process/inbox.hpp"
@@ -85,7 +85,7 @@ class Router final : private ControlShell {
   void flush_sends() override { sockets_.flush(); }
   void publish(std::shared_ptr<const ForwardingTable> table) override;
   void start_job(std::unique_ptr<PlanJob> job) override;
-  LinkFigures link_figures(PortNumber port) const override { return data_.link_figures(port); }
+  LinkStats link_stats(PortNumber port) const override { return data_.link_stats(port); }
   bool carries_pulses() const override { return can_steer(); }
   Duration time_of_day(Instant at) const override;
   bool has_room_for_prefixes(std::size_t bytes) override;
@@ -112,7 +112,7 @@ class Router final : private ControlShell {
   Signals& signals_;
   const Instant started_ = std::chrono::steady_clock::now();
   Instant now_ = started_;  // When this turn of the loop began.
-  std::optional<StopWatch> stop_;
+  std::optional<ShutdownMonitor> stop_;
   bool may_go_ = false;
   PathSettings path_settings_;
   Bytes profile_;
@@ -128,7 +128,7 @@ class Router final : private ControlShell {
   Poller poller_;
   LinkSockets sockets_;
   ControlUnderlay& underlay_ = sockets_.underlay();
-  std::optional<CarrierWatch> carrier_watch_;
+  std::optional<CarrierMonitor> carrier_monitor_;
   Succession succession_;  // After the sockets, which the last life holds for as long as it forwards.
   CustomerSide customers_;
   const std::shared_ptr<StrandSources> strand_sources_;  // Null without [igp].
@@ -140,7 +140,7 @@ class Router final : private ControlShell {
   std::optional<RouterSettings> unpresumed_;
   std::vector<PortNumber> last_drained_;  // By the neighbours' word, while the disk does not answer.
   Recorder recorder_;
-  StandbyWatch standby_{data_};
+  StandbyMonitor standby_{data_};
   PolicyLog policy_log_;
   Watchdog watchdog_;
   Instant trial_end_ = kNever;

@@ -22,16 +22,16 @@ void log_within(LogBudget& budget, Instant now, spdlog::level::level_enum level,
               refused == 0 ? "" : fmt::format(" [{} such lines left out]", refused));
 }
 
-std::string summarize(const LinkFigures& figures) {
-  const auto gauge = [&](LinkGauge name) { return static_cast<double>(figures.gauges(name)); };
+std::string summarize(const LinkStats& stats) {
+  const auto gauge = [&](LinkGauge name) { return static_cast<double>(stats.gauges(name)); };
   return fmt::format(
       "sending {:.1f} Mbit/s, round trip {:.1f} ms, queue {:.1f} ms, loss {:.1f}%; so far {} repairs, {} "
       "queue "
       "drops, {} marks",
       gauge(LinkGauge::kSentBytesPerSecond) * 8 / 1e6, gauge(LinkGauge::kRoundTripMicroseconds) / 1e3,
       gauge(LinkGauge::kQueueMicroseconds) / 1e3, gauge(LinkGauge::kLossPerMillion) / 1e4,
-      figures.events(LinkEvent::kRepairs), figures.events(LinkEvent::kQueueDrops),
-      figures.events(LinkEvent::kQueueMarks));
+      stats.events(LinkEvent::kRepairs), stats.events(LinkEvent::kQueueDrops),
+      stats.events(LinkEvent::kQueueMarks));
 }
 
 std::string explain(const DatagramRejected& rejection) {
@@ -107,7 +107,7 @@ void EventLog::note(const LossSpell& spell, Instant now) {
   });
 }
 
-void EventLog::look_for_full_links(const std::map<PortNumber, LinkFigures>& links, Instant now) {
+void EventLog::look_for_full_links(const std::map<PortNumber, LinkStats>& links, Instant now) {
   for (const auto& link : links) {
     const CounterSet<LinkEvent>& events = link.second.events;
     const std::uint64_t signalled = events(LinkEvent::kQueueDrops) + events(LinkEvent::kQueueMarks);
@@ -164,7 +164,7 @@ void EventLog::note(const LinkChanged& change, Instant now) {
     return fmt::format("port {} to router {}: {} -> {}{}{}{}{}", raw(change.port), raw(change.neighbor),
                        to_string(change.from), to_string(change.to),
                        change.cause == LinkCause::kNone ? "" : fmt::format(" ({})", to_string(change.cause)),
-                       change.to == LinkStatus::kLossy ? ": " + summarize(read_figures_(change.port)) : "",
+                       change.to == LinkStatus::kLossy ? ": " + summarize(read_stats_(change.port)) : "",
                        explain(change), label_of(change.port, change.neighbor));
   });
 }

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "common/base/time.hpp"
-#include "core/link/base/link_figures.hpp"
+#include "core/link/base/link_stats.hpp"
 #include "core/linkstate/events.hpp"
 #include "daemon/history/wording.hpp"
 
@@ -39,13 +39,12 @@ struct EventCounts {
 
 class EventLog {
  public:
-  using ReadFigures = std::function<LinkFigures(PortNumber)>;
+  using ReadStats = std::function<LinkStats(PortNumber)>;
 
-  EventLog(const Names& names, ReadFigures read_figures)
-      : names_(names), read_figures_(std::move(read_figures)) {}
+  EventLog(const Names& names, ReadStats read_stats) : names_(names), read_stats_(std::move(read_stats)) {}
 
   // A full link stays up, so no event tells of it.
-  void look_for_full_links(const std::map<PortNumber, LinkFigures>& links, Instant now);
+  void look_for_full_links(const std::map<PortNumber, LinkStats>& links, Instant now);
   // Its link has just failed, or is suspect now. With no port: whether any has.
   bool was_silent(PortNumber port, Instant now) const;
   void note(const ReachNews& news, Instant now);
@@ -79,7 +78,7 @@ class EventLog {
   };
 
   const Names& names_;
-  ReadFigures read_figures_;
+  ReadStats read_stats_;
   std::map<PortNumber, FullLink> full_links_;
   EventCounts counts_;
   // A budget for each kind, so that a flood of one cannot hide the first line of another.

@@ -55,7 +55,7 @@ void PolicyLog::add_classes(const ControlPlane& plane, Troubles& troubles) {
   }
 }
 
-void PolicyLog::look(const ControlPlane& plane, const StandbyWatch& standby, Instant now) {
+void PolicyLog::look(const ControlPlane& plane, const StandbyMonitor& standby, Instant now) {
   if (now < next_look_) return;
   next_look_ = now + kLookInterval;
   Troubles troubles;

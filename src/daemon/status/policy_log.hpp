@@ -10,12 +10,12 @@
 namespace plantain {
 
 class ControlPlane;
-class StandbyWatch;
+class StandbyMonitor;
 struct StandbyStatus;
 
 class PolicyLog {
  public:
-  void look(const ControlPlane& plane, const StandbyWatch& standby, Instant now);
+  void look(const ControlPlane& plane, const StandbyMonitor& standby, Instant now);
 
  private:
   // What to say when a trouble is over, which also identifies it, and the warning.

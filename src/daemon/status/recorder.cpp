@@ -26,7 +26,7 @@ Recorder::Recorder(RouterId self, const ControlPlane& plane, const DataPlane& da
     : plane_(plane),
       data_(data),
       names_(names_in(plane)),
-      log_(names_, [&data](PortNumber port) { return data.link_figures(port); }),
+      log_(names_, [&data](PortNumber port) { return data.link_stats(port); }),
       history_(self, now) {}
 
 void Recorder::will_store(const Advert& advert, Instant now) {

@@ -7,19 +7,19 @@
 
 namespace plantain {
 
-const LinkFigures& HealthSnapshot::figures_of(const PortReport& port) const {
-  static const LinkFigures none;
+const LinkStats& HealthSnapshot::stats_of(const PortReport& port) const {
+  static const LinkStats none;
   const auto found = data.links.find(port.settings.number);
   return found != data.links.end() ? found->second : none;
 }
 
 double HealthSnapshot::rate_of(const PortReport& port) const {
-  return figures_of(port).rate(port.settings.capacity_mbps);
+  return stats_of(port).rate(port.settings.capacity_mbps);
 }
 
 double HealthSnapshot::fullness_of(const PortReport& port) const {
   const double rate = rate_of(port);
-  return rate > 0 ? static_cast<double>(figures_of(port).gauges(LinkGauge::kSentBytesPerSecond)) / rate : 0;
+  return rate > 0 ? static_cast<double>(stats_of(port).gauges(LinkGauge::kSentBytesPerSecond)) / rate : 0;
 }
 
 double HealthSnapshot::price_of(const PortReport& port) const {
@@ -44,7 +44,7 @@ std::size_t HealthSnapshot::steered_destinations() const {
 
 std::uint64_t HealthSnapshot::link_buffer_bytes() const {
   std::uint64_t bytes = 0;
-  for (const auto& [port, figures] : data.links) bytes += figures.gauges(LinkGauge::kBufferBytes);
+  for (const auto& [port, stats] : data.links) bytes += stats.gauges(LinkGauge::kBufferBytes);
   return bytes;
 }
 

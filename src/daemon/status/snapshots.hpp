@@ -54,7 +54,7 @@ struct HealthSnapshot {
   Duration planner_cpu{};
   Duration process_cpu{};
 
-  const LinkFigures& figures_of(const PortReport& port) const;
+  const LinkStats& stats_of(const PortReport& port) const;
   // In bytes a second: configured, or learnt if that is less. 0 if it is not known.
   double rate_of(const PortReport& port) const;
   // The share of that rate that is in use, or 0.

@@ -27,7 +27,7 @@ StandbyStatus by_default_routes(const ControlPlane& plane) {
 
 }  // namespace
 
-void StandbyWatch::look(const ControlPlane& plane, Instant now) {
+void StandbyMonitor::look(const ControlPlane& plane, Instant now) {
   constexpr Duration kLookInterval = 250ms;
   constexpr Duration kPacketCounts = 1s;
   if (now < next_look_) return;
@@ -45,7 +45,7 @@ void StandbyWatch::look(const ControlPlane& plane, Instant now) {
   }
 }
 
-StandbyStatus StandbyWatch::status(const ControlPlane& plane) const {
+StandbyStatus StandbyMonitor::status(const ControlPlane& plane) const {
   StandbyStatus status = by_default_routes(plane);
   if (status.ports.empty()) return status;
   const DataPlaneCounters counters = data_.counters();

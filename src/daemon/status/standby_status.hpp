@@ -21,9 +21,9 @@ struct StandbyStatus {
 };
 
 // Any router's class may take a link that no default route does, so it also goes by the packets that cross.
-class StandbyWatch {
+class StandbyMonitor {
  public:
-  explicit StandbyWatch(const DataPlane& data) : data_(data) {}
+  explicit StandbyMonitor(const DataPlane& data) : data_(data) {}
 
   // Call it at every turn.
   void look(const ControlPlane& plane, Instant now);

@@ -66,26 +66,26 @@ bool is_declared(const Evidence& evidence, std::size_t host, const Death& death)
   });
 }
 
-void add_host_figures(const Evidence& evidence, Report& report) {
+void add_host_stats(const Evidence& evidence, Report& report) {
   const Run& run = evidence.run;
   for (std::size_t index = 0; index < run.hosts.size(); ++index) {
     const HostRun& host = run.hosts[index];
     report.hosts = std::max(report.hosts, host.host + 1);
-    if (!host.figures) continue;
-    const HostFigures& figures = *host.figures;
-    report.router_pss_mb_max = std::max(report.router_pss_mb_max, figures.router_pss_mb_max);
-    report.by_host.push_back({host.host, host.routers, figures.more});
-    report.packets.damaged += figures.damaged_packets;
-    for (const auto& [key, value] : figures.more) {
+    if (!host.stats) continue;
+    const HostStats& stats = *host.stats;
+    report.router_pss_mb_max = std::max(report.router_pss_mb_max, stats.router_pss_mb_max);
+    report.by_host.push_back({host.host, host.routers, stats.more});
+    report.packets.damaged += stats.damaged_packets;
+    for (const auto& [key, value] : stats.more) {
       double& total = report.more[key];
       total = key.ends_with("_max") ? std::max(total, value) : total + value;
     }
-    for (const Death& death : figures.deaths) {
+    for (const Death& death : stats.deaths) {
       if (!is_declared(evidence, index, death)) report.deaths.push_back(death.how);
     }
-    report.doubts.losses |= !figures.problems.empty();
-    report.doubts.records |= figures.started_unconverged;
-    for (const std::string& problem : figures.problems) {
+    report.doubts.losses |= !stats.problems.empty();
+    report.doubts.records |= stats.started_unconverged;
+    for (const std::string& problem : stats.problems) {
       report.problems.push_back(run.hosts.size() == 1 ? problem
                                                       : fmt::format("host {}: {}", host.host, problem));
     }
@@ -105,8 +105,8 @@ CpuPerChange cpu_per_change(const Run& run, std::size_t changes) {
   double ms = 0;
   double doubt_ms = 0;
   for (const HostRun& host : run.hosts) {
-    if (!host.figures) continue;
-    const std::optional<ControlCpu>& used = host.figures->control_cpu;
+    if (!host.stats) continue;
+    const std::optional<ControlCpu>& used = host.stats->control_cpu;
     if (!used) return {.why_unknown = "no quiet time was measured to compare with"};
     ms += each_ms(used->above_quiet);
     doubt_ms = std::hypot(doubt_ms, each_ms(used->doubt));
@@ -183,7 +183,7 @@ Report check(const Run& run, const CheckOptions& options) {
   refuse_foreign_routers(run);
   const Evidence evidence(run, options);
   Report report = outline(evidence);
-  add_host_figures(evidence, report);
+  add_host_stats(evidence, report);
   report.control_cpu = cpu_per_change(run, report.changes);
   look_for_missing_records(evidence, report);
   note_clock_errors(evidence, report);

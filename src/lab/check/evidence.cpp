@@ -67,9 +67,9 @@ void Evidence::find_watches() {
                                            [](const LogView& log) { return log.kind == LogKind::kMissing; });
     const Duration from = host_run.joined > 0s ? host_run.joined : Duration::min();
     for (const RouterIndex router : host_run.routers) {
-      std::optional<Duration> to = host_run.figures ? std::optional(Duration::max()) : std::nullopt;
+      std::optional<Duration> to = host_run.stats ? std::optional(Duration::max()) : std::nullopt;
       for (const Event& event : run.outside_events) {
-        if (host_run.figures || event.kind != EventKind::kCrash || event.router != router) continue;
+        if (host_run.stats || event.kind != EventKind::kCrash || event.router != router) continue;
         if (event.at > from) to = std::min(event.at, to.value_or(event.at));
       }
       if (to) watches_[router].push_back({from, *to, host, lists_missing});

@@ -16,11 +16,11 @@ constexpr Duration kPulseDoubt = 2 * kLabPulseInterval;
 // One start of the lab on a host.
 struct LabLife {
   Spell heard{Duration::max(), Duration::min()};  // By anyone.
-  const HostFigures* figures = nullptr;           // If it finished.
+  const HostStats* stats = nullptr;               // If it finished.
   std::vector<Spell> freezes;
 };
 
-std::vector<Spell> silences_of(const HostFigures& hearer, std::size_t host, Duration life, Spell within) {
+std::vector<Spell> silences_of(const HostStats& hearer, std::size_t host, Duration life, Spell within) {
   std::vector<Spell> silences;
   const auto add_until = [&](Duration to) {
     to = std::min(to, within.to);
@@ -39,13 +39,13 @@ class FaultFinder {
  public:
   FaultFinder(Run& run, std::span<const std::size_t> host_of) : run_(run), host_of_(host_of) {
     for (const HostRun& host : run.hosts) {
-      if (!host.figures) continue;
-      for (const Contact& contact : host.figures->contacts) {
+      if (!host.stats) continue;
+      for (const Contact& contact : host.stats->contacts) {
         LabLife& life = lives_[contact.host][contact.life];
         life.heard = {
             contact.life == 0s ? 0s : std::max(contact.life, std::min(life.heard.from, contact.sent.from)),
             std::max(life.heard.to, contact.sent.to)};
-        if (contact.host == host.host) life.figures = &*host.figures;
+        if (contact.host == host.host) life.stats = &*host.stats;
       }
     }
   }
@@ -102,14 +102,14 @@ class FaultFinder {
     for (auto each = lives.begin(); each != lives.end(); ++each) {
       auto& [began, life] = *each;
       if (began > 0s) start_again(host, routers, {began, life.heard.from});
-      if (life.figures != nullptr) life.freezes = silences_of(*life.figures, host, began, life.heard);
+      if (life.stats != nullptr) life.freezes = silences_of(*life.stats, host, began, life.heard);
       for (const Spell& freeze : life.freezes) {
         note(host, fmt::format("froze for {:.2f} s", to_seconds(freeze.to - freeze.from)), freeze.from);
         for (const RouterIndex router : routers)
           add_spell({.router = router}, EventKind::kPause, EventKind::kResume, freeze);
       }
       // One that was heard to the end has no excuse for missing records.
-      if (life.figures != nullptr || life.heard.to >= run_.scenario.duration) continue;
+      if (life.stats != nullptr || life.heard.to >= run_.scenario.duration) continue;
       lose(host, routers,
            {life.heard.to, std::next(each) == lives.end() ? Duration::max() : std::next(each)->first});
     }
@@ -143,11 +143,11 @@ class FaultFinder {
   // When `hearer` heard nothing from `sender`, though both were running.
   void add_cuts(std::size_t hearer, std::size_t sender, std::vector<Spell>& cuts) {
     for (const auto& [own_start, own] : lives_[hearer]) {
-      if (own.figures == nullptr) continue;
+      if (own.stats == nullptr) continue;
       for (const auto& [began, other] : lives_[sender]) {
         const Spell within{std::max(own.heard.from, other.heard.from),
                            std::min(own.heard.to, other.heard.to)};
-        for (const Spell& silence : silences_of(*own.figures, sender, began, within)) {
+        for (const Spell& silence : silences_of(*own.stats, sender, began, within)) {
           Duration unexplained = silence.to - silence.from;
           for (const LabLife* life : {&own, &other}) {
             for (const Spell& freeze : life->freezes) unexplained -= silence.overlap(freeze);

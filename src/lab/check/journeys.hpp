@@ -40,7 +40,7 @@ struct Journey {
   bool ends_in_delivery() const { return is_unbroken() && !hops.empty() && hops.back().delivers(); }
 };
 
-// Reads the ports out of a path ID, as docs/wire-data.md lays it out. Empty if it is malformed.
+// Reads the ports out of a path ID, as docs/reference/wire-data.md lays it out. Empty if it is malformed.
 void read_stamped_ports(ByteView path_id, std::vector<PortNumber>& ports);
 // Whether the ID says that this hop and the next are both legacy routers'. Its port then names a bundle.
 bool names_a_bundle(ByteView path_id, std::size_t hop);

@@ -1,4 +1,5 @@
-// Faults that were made from outside the lab, such as a host losing power. docs/reports.md has the format.
+// Faults that were made from outside the lab, such as a host losing power. docs/guide/reports.md has the
+// format.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,4 @@
-// What the checker found. docs/reports.md defines each figure.
+// What the checker found. docs/guide/reports.md defines each figure.
 #pragma once
 
 #include <array>
@@ -134,7 +134,7 @@ struct Disturbance {
 struct HostOutcome {
   std::size_t host = 0;
   std::vector<RouterIndex> routers;
-  std::vector<std::pair<std::string, double>> figures;
+  std::vector<std::pair<std::string, double>> stats;
 };
 
 // A quiet window that was long enough to judge.

@@ -147,7 +147,7 @@ Json host_json(const Topology& topology, const HostOutcome& host) {
   Json json = {
       {"host", host.host},
       {"routers", list_of(host.routers, [&](RouterIndex each) { return topology.routers()[each].name; })}};
-  for (const auto& [key, value] : host.figures) json.emplace(key, rounded(value));
+  for (const auto& [key, value] : host.stats) json.emplace(key, rounded(value));
   return json;
 }
 

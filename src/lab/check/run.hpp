@@ -51,7 +51,7 @@ struct Contact {
 };
 
 // What one host's lab measured by itself. The report adds these up, or takes the largest of a "max".
-struct HostFigures {
+struct HostStats {
   std::optional<ControlCpu> control_cpu;  // None if the host's routers were never quiet.
   double router_pss_mb_max = 0;
   std::uint64_t damaged_packets = 0;  // They reached a sink, but not as they were sent.
@@ -74,7 +74,7 @@ struct HostRun {
   Instant zero{};     // Time 0 on this host's monotonic clock.
   Duration joined{};  // When its sinks began to listen, from time 0.
   // None if the lab did not finish, as when its host lost power.
-  std::optional<HostFigures> figures;
+  std::optional<HostStats> stats;
   // Of its routers, generators and sinks, and a kPlayed log. An event that no host noted there is taken
   // to have happened on time.
   std::vector<LogView> logs;

@@ -1,4 +1,4 @@
-// The names in a run's folder. docs/reports.md describes the files.
+// The names in a run's folder. docs/guide/reports.md describes the files.
 #pragma once
 
 #include <array>

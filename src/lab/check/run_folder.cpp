@@ -56,10 +56,10 @@ std::string scenario_digest_in(const fs::path& folder) {
   });
 }
 
-std::optional<ControlCpu> control_cpu_from(const json& figures) {
-  if (!figures.contains("control_cpu_ns")) return std::nullopt;
-  return ControlCpu{Duration(figures["control_cpu_ns"].get<std::int64_t>()),
-                    Duration(figures.value("control_cpu_doubt_ns", std::int64_t{0}))};
+std::optional<ControlCpu> control_cpu_from(const json& stats) {
+  if (!stats.contains("control_cpu_ns")) return std::nullopt;
+  return ControlCpu{Duration(stats["control_cpu_ns"].get<std::int64_t>()),
+                    Duration(stats.value("control_cpu_doubt_ns", std::int64_t{0}))};
 }
 
 json spell_json(const Spell& spell) { return {spell.from / 1ns, spell.to / 1ns}; }
@@ -72,21 +72,21 @@ HostRun host_from(const json& saved) {
                Instant(Duration(saved.at("zero_ns").get<std::int64_t>())),
                Duration(saved.at("joined_ns").get<std::int64_t>())};
   if (!saved.contains("figures")) return host;
-  const json& figures = saved["figures"];
-  host.figures = {control_cpu_from(figures),     figures.at("router_pss_mb_max"),
-                  figures.at("damaged_packets"), figures.at("more"),
-                  figures.at("problems"),        figures.value("started_unconverged", false)};
-  for (const json& saved_death : figures.value("deaths", json::array())) {
-    Death& death = host.figures->deaths.emplace_back(Death{saved_death.at("router"), saved_death.at("how")});
+  const json& stats = saved["figures"];
+  host.stats = {control_cpu_from(stats),     stats.at("router_pss_mb_max"),
+                stats.at("damaged_packets"), stats.at("more"),
+                stats.at("problems"),        stats.value("started_unconverged", false)};
+  for (const json& saved_death : stats.value("deaths", json::array())) {
+    Death& death = host.stats->deaths.emplace_back(Death{saved_death.at("router"), saved_death.at("how")});
     death.earliest = Duration(saved_death.value("earliest_ns", death.earliest / 1ns));
     death.latest = Duration(saved_death.value("latest_ns", death.latest / 1ns));
   }
-  for (const json& spell : figures.value("starved_ns", json::array()))
-    host.figures->starved.push_back(spell_from(spell));
-  host.figures->shortfalls = figures.value("shortfalls", std::vector<std::string>{});
-  for (const json& contact : figures.value("contacts", json::array())) {
-    host.figures->contacts.push_back({contact.at("host"), Duration(contact.at("life_ns").get<std::int64_t>()),
-                                      spell_from(contact.at("sent_ns"))});
+  for (const json& spell : stats.value("starved_ns", json::array()))
+    host.stats->starved.push_back(spell_from(spell));
+  host.stats->shortfalls = stats.value("shortfalls", std::vector<std::string>{});
+  for (const json& contact : stats.value("contacts", json::array())) {
+    host.stats->contacts.push_back({contact.at("host"), Duration(contact.at("life_ns").get<std::int64_t>()),
+                                    spell_from(contact.at("sent_ns"))});
   }
   return host;
 }
@@ -185,16 +185,14 @@ void refuse_repeated_hosts(std::vector<HostRun>& hosts) {
   std::sort(hosts.begin(), hosts.end(),
             [&](const HostRun& a, const HostRun& b) { return place(a) < place(b); });
   const auto repeat = std::adjacent_find(hosts.begin(), hosts.end(), [](const HostRun& a, const HostRun& b) {
-    return a.host == b.host && (a.figures || a.joined == b.joined);
+    return a.host == b.host && (a.stats || a.joined == b.joined);
   });
   if (repeat != hosts.end())
     throw InputError(fmt::format("the folders hold two separate runs of host {}", repeat->host));
 }
 
 void add_faults_that_labs_found(Run& run, const std::set<fs::path>& folders) {
-  const auto has_contacts = [](const HostRun& host) {
-    return host.figures && !host.figures->contacts.empty();
-  };
+  const auto has_contacts = [](const HostRun& host) { return host.stats && !host.stats->contacts.empty(); };
   if (std::ranges::none_of(run.hosts, has_contacts)) return;
   for (const fs::path& folder : folders) {
     if (!fs::exists(folder / kAssignmentFile)) continue;
@@ -244,26 +242,26 @@ void save_host_run(const fs::path& folder, const HostRun& host) {
                 {"routers", host.routers},
                 {"zero_ns", host.zero.time_since_epoch() / 1ns},
                 {"joined_ns", host.joined / 1ns}};
-  if (const auto& figures = host.figures) {
-    saved["figures"] = {{"router_pss_mb_max", figures->router_pss_mb_max},
-                        {"damaged_packets", figures->damaged_packets},
-                        {"more", figures->more},
-                        {"problems", figures->problems},
-                        {"shortfalls", figures->shortfalls},
-                        {"started_unconverged", figures->started_unconverged}};
-    for (const Spell& spell : figures->starved) saved["figures"]["starved_ns"].push_back(spell_json(spell));
-    for (const Contact& contact : figures->contacts) {
+  if (const auto& stats = host.stats) {
+    saved["figures"] = {{"router_pss_mb_max", stats->router_pss_mb_max},
+                        {"damaged_packets", stats->damaged_packets},
+                        {"more", stats->more},
+                        {"problems", stats->problems},
+                        {"shortfalls", stats->shortfalls},
+                        {"started_unconverged", stats->started_unconverged}};
+    for (const Spell& spell : stats->starved) saved["figures"]["starved_ns"].push_back(spell_json(spell));
+    for (const Contact& contact : stats->contacts) {
       saved["figures"]["contacts"].push_back(
           {{"host", contact.host}, {"life_ns", contact.life / 1ns}, {"sent_ns", spell_json(contact.sent)}});
     }
-    for (const Death& death : figures->deaths) {
+    for (const Death& death : stats->deaths) {
       saved["figures"]["deaths"].push_back({{"router", death.router},
                                             {"how", death.how},
                                             {"earliest_ns", death.earliest / 1ns},
                                             {"latest_ns", death.latest / 1ns}});
     }
     for (const fs::path& log : logs_in(folder / kLogsFolder)) saved["logs"].push_back(log.filename());
-    if (const auto& cpu = figures->control_cpu) {
+    if (const auto& cpu = stats->control_cpu) {
       saved["figures"].update(
           {{"control_cpu_ns", cpu->above_quiet / 1ns}, {"control_cpu_doubt_ns", cpu->doubt / 1ns}});
     }

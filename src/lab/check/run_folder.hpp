@@ -1,4 +1,4 @@
-// A run on disk: one folder for each HostRun. docs/reports.md describes the files.
+// A run on disk: one folder for each HostRun. docs/guide/reports.md describes the files.
 #pragma once
 
 #include <filesystem>

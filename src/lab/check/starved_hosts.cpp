@@ -24,17 +24,17 @@ std::vector<Spell> joined_spells(std::vector<Spell> spells, Duration gap) {
 void set_starved_hosts_apart(Run& run) {
   std::size_t starved = 0;
   for (const HostRun& host : run.hosts) {
-    if (host.figures && !host.figures->starved.empty()) starved += host.routers.size();
+    if (host.stats && !host.stats->starved.empty()) starved += host.routers.size();
   }
   for (HostRun& host : run.hosts) {
-    if (!host.figures) continue;
-    HostFigures& figures = *host.figures;
-    if (figures.starved.empty() || starved * kRoutersForEachStarved > run.scenario.modes.size()) {
-      figures.problems.insert(figures.problems.end(), figures.shortfalls.begin(), figures.shortfalls.end());
+    if (!host.stats) continue;
+    HostStats& stats = *host.stats;
+    if (stats.starved.empty() || starved * kRoutersForEachStarved > run.scenario.modes.size()) {
+      stats.problems.insert(stats.problems.end(), stats.shortfalls.begin(), stats.shortfalls.end());
       continue;
     }
     // Each start and end is a change, and so excuses everyone's next two seconds. So they must be few.
-    for (const Spell& spell : joined_spells(figures.starved, kSpreadingTime)) {
+    for (const Spell& spell : joined_spells(stats.starved, kSpreadingTime)) {
       Event event{.at = std::max(spell.from, Duration{}),
                   .kind = EventKind::kStarve,
                   .routers = host.routers,
@@ -46,7 +46,7 @@ void set_starved_hosts_apart(Run& run) {
       run.findings.push_back(fmt::format("host {} was short of CPU from {:.2f} to {:.2f} s", host.host,
                                          to_seconds(spell.from), to_seconds(spell.to)));
     }
-    for (const std::string& shortfall : figures.shortfalls)
+    for (const std::string& shortfall : stats.shortfalls)
       run.findings.push_back(fmt::format("host {}: {}", host.host, shortfall));
   }
 }

@@ -85,17 +85,17 @@ std::vector<UsageSlice> CostSurvey::measure(const Scenario& scenario, const Flee
 }
 
 // Beats cost more on a busy machine than on an idle one, so only quiet time under traffic is a baseline.
-void CostSurvey::add_figures(HostFigures& figures, std::size_t link_ends) {
+void CostSurvey::add_stats(HostStats& stats, std::size_t link_ends) {
   const auto [changing, quiet, cpu] = change_cost(slices_.get());
-  figures.control_cpu = cpu;
+  stats.control_cpu = cpu;
 
   const auto add_rate = [&](const char* key, double amount, const Usage& span) {
-    if (seconds_of(span) > 0) figures.more.emplace_back(key, amount / seconds_of(span));
+    if (seconds_of(span) > 0) stats.more.emplace_back(key, amount / seconds_of(span));
   };
   const auto ends = static_cast<double>(std::max<std::size_t>(link_ends, 1));
   Usage whole = changing;
   whole += quiet;
-  figures.more.emplace_back("socket_overflows", whole.overflows);
+  stats.more.emplace_back("socket_overflows", whole.overflows);
   add_rate("idle_cores", idle_.process_seconds, idle_);
   add_rate("router_cores", whole.process_seconds, whole);
   add_rate("control_cores_quiet", quiet.control_seconds, quiet);

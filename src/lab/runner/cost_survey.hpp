@@ -14,7 +14,7 @@ class CostSurvey {
   ~CostSurvey();
 
   // Waits for the scenario's end. `link_ends` is the number of this host's ports.
-  void add_figures(HostFigures& figures, std::size_t link_ends);
+  void add_stats(HostStats& stats, std::size_t link_ends);
 
  private:
   std::vector<UsageSlice> measure(const Scenario& scenario, const Fleet& fleet, Instant zero);

@@ -67,10 +67,10 @@ std::vector<Spell> HostLoad::starved(Instant zero) const {
   return joined_spells(std::move(spells), 0s);
 }
 
-void HostLoad::add_figures(HostFigures& figures) const {
-  figures.more.insert(figures.more.end(), {{"host_busy_share_max", busiest_},
-                                           {"host_stolen_share_max", most_stolen_},
-                                           {"hosts_saturated", was_saturated() ? 1 : 0}});
+void HostLoad::add_stats(HostStats& stats) const {
+  stats.more.insert(stats.more.end(), {{"host_busy_share_max", busiest_},
+                                       {"host_stolen_share_max", most_stolen_},
+                                       {"hosts_saturated", was_saturated() ? 1 : 0}});
 }
 
 }  // namespace plantain

@@ -27,7 +27,7 @@ class HostLoad {
   bool is_full() const { return is_full_; }
   // The seconds in which a hypervisor took half of the CPU or more.
   std::vector<Spell> starved(Instant zero) const;
-  void add_figures(HostFigures& figures) const;
+  void add_stats(HostStats& stats) const;
 
  private:
   std::deque<std::pair<Instant, CpuTimes>> last_second_;

@@ -76,7 +76,7 @@ class HostSession {
       save_assignment(options.run_folder, placement_.assignment());
   }
 
-  HostFigures run() {
+  HostStats run() {
     record_.zero = kNever;
     if (group_ != nullptr) {
       record_.zero = group_->assemble(interruption_);
@@ -94,10 +94,10 @@ class HostSession {
     play_events();
     std::size_t link_ends = 0;
     for (const RouterIndex router : record_.routers) link_ends += scenario_.topology.links_of(router).size();
-    survey.add_figures(figures_, link_ends);
+    survey.add_stats(stats_, link_ends);
     wait_until(scenario_.duration + kLongestTransit);
     finish();
-    return figures_;
+    return stats_;
   }
 
  private:
@@ -123,12 +123,12 @@ class HostSession {
     if (start.routed && start.converged) {
       fmt::print(stderr, "All routes after {:.2f} s, all paths after {:.2f} s\n",
                  to_seconds(*start.routed - began), to_seconds(*start.converged - began));
-      figures_.more = {{"cold_start_s_max", to_seconds(*start.routed - began)},
-                       {"cold_start_paths_s_max", to_seconds(*start.converged - began)}};
+      stats_.more = {{"cold_start_s_max", to_seconds(*start.routed - began)},
+                     {"cold_start_paths_s_max", to_seconds(*start.converged - began)}};
       measure_idle();
     } else {
-      figures_.problems.push_back("the network had not converged by the start time: " + start.holdout);
-      figures_.started_unconverged = true;
+      stats_.problems.push_back("the network had not converged by the start time: " + start.holdout);
+      stats_.started_unconverged = true;
     }
     if (!options_.shared) record_.zero = now() + kNotice;
   }
@@ -184,7 +184,7 @@ class HostSession {
     const std::vector<Rest>& rests = scenario_.traffic.rests;
     const bool ends_resting = !rests.empty() && rests.back().to == scenario_.duration;
     wait_until((ends_resting ? rests.back().from : scenario_.duration) - kWeighingTime);
-    figures_.router_pss_mb_max = largest_pss_mib(fleet_);
+    stats_.router_pss_mb_max = largest_pss_mib(fleet_);
     wait_until(scenario_.duration);
   }
 
@@ -208,7 +208,7 @@ class HostSession {
   void collect_failures() {
     for (Death& death : fleet_.take_failures(record_.zero)) {
       fmt::print(stderr, "{}\n", death.how);
-      figures_.deaths.push_back(std::move(death));
+      stats_.deaths.push_back(std::move(death));
     }
   }
 
@@ -222,10 +222,10 @@ class HostSession {
 
   void note_starvation() {
     const TrafficTally& tally = traffic_.tally();
-    figures_.starved = host_load_.starved(record_.zero);
+    stats_.starved = host_load_.starved(record_.zero);
     const auto add = [&](const std::vector<Spell>& spells, const std::string& shortfall) {
-      figures_.starved.insert(figures_.starved.end(), spells.begin(), spells.end());
-      if (!spells.empty()) figures_.shortfalls.push_back(shortfall);
+      stats_.starved.insert(stats_.starved.end(), spells.begin(), spells.end());
+      if (!spells.empty()) stats_.shortfalls.push_back(shortfall);
     };
     const Spell whole_run{0s, scenario_.duration};
     std::vector<Spell> skips = tally.skips.all(whole_run);
@@ -241,18 +241,18 @@ class HostSession {
 
   void finish() {
     collect_failures();
-    for (std::string& problem : traffic_.finish()) figures_.problems.push_back(std::move(problem));
+    for (std::string& problem : traffic_.finish()) stats_.problems.push_back(std::move(problem));
     const TrafficTally& tally = traffic_.tally();
     note_starvation();
-    if (pulses_) figures_.contacts = pulses_->finish();
-    figures_.damaged_packets = tally.damaged;
-    figures_.more.insert(figures_.more.end(), {{"generator_lag_ms_max", to_seconds(tally.longest_lag) * 1e3},
-                                               {"packets_skipped", static_cast<double>(tally.skipped)},
-                                               {"event_lag_ms_max", to_seconds(latest_event_) * 1e3},
-                                               {"host_stall_ms_max", to_seconds(longest_stall_) * 1e3}});
-    host_load_.add_figures(figures_);
+    if (pulses_) stats_.contacts = pulses_->finish();
+    stats_.damaged_packets = tally.damaged;
+    stats_.more.insert(stats_.more.end(), {{"generator_lag_ms_max", to_seconds(tally.longest_lag) * 1e3},
+                                           {"packets_skipped", static_cast<double>(tally.skipped)},
+                                           {"event_lag_ms_max", to_seconds(latest_event_) * 1e3},
+                                           {"host_stall_ms_max", to_seconds(longest_stall_) * 1e3}});
+    host_load_.add_stats(stats_);
     if (host_load_.was_saturated()) fmt::print(stderr, "This host ran out of CPU for a second or more\n");
-    record_.figures = figures_;
+    record_.stats = stats_;
     save_host_run(options_.run_folder, record_);
   }
 
@@ -269,7 +269,7 @@ class HostSession {
   LinkMeter link_meter_;
   std::optional<LabPulses> pulses_;
 
-  HostFigures figures_;
+  HostStats stats_;
   Usage idle_;
   HostLoad host_load_;
   std::size_t next_event_ = 0;
@@ -282,7 +282,7 @@ class HostSession {
 
 }  // namespace
 
-HostFigures run_on_this_host(const Scenario& scenario, const HostOptions& options) {
+HostStats run_on_this_host(const Scenario& scenario, const HostOptions& options) {
   return HostSession(scenario, options).run();
 }
 

@@ -32,6 +32,6 @@ struct HostOptions {
 };
 
 // Prints its progress to standard error. No process is left when it returns or throws.
-HostFigures run_on_this_host(const Scenario& scenario, const HostOptions& options);
+HostStats run_on_this_host(const Scenario& scenario, const HostOptions& options);
 
 }  // namespace plantain

@@ -1,4 +1,4 @@
-// Scenario files; docs/lab.md lists their keys.
+// Scenario files; docs/guide/lab.md lists their keys.
 #pragma once
 
 #include <filesystem>

@@ -236,7 +236,7 @@ const ControlPlane* Network::control_of(RouterIndex router) const {
 }
 
 HostRun Network::records() {
-  HostRun host{.zero = zero_, .figures = HostFigures{.damaged_packets = customers_.damaged()}};
+  HostRun host{.zero = zero_, .stats = HostStats{.damaged_packets = customers_.damaged()}};
   read_links();
   host.logs.push_back(link_meter_.view());
   for (const LogView& log : customers_.finish_logs()) host.logs.push_back(log);

@@ -35,7 +35,7 @@ class Network {
   const Fabric& fabric() const { return fabric_; }
   Fabric& fabric() { return fabric_; }
   const Transfers& transfers() const { return customers_.transfers(); }
-  const NonceWatch& nonces() const { return nonces_; }
+  const NonceChecker& nonces() const { return nonces_; }
   std::uint64_t hops_off_default_routes() const { return hops_off_default_routes_; }
   // Of all routers together.
   std::uint64_t control_wake_ups() const { return control_wake_ups_; }
@@ -68,7 +68,7 @@ class Network {
   NetworkState state_;
   Fabric fabric_;
   Customers customers_;
-  NonceWatch nonces_;
+  NonceChecker nonces_;
   Originals originals_;
   std::atomic<std::uint64_t> hops_off_default_routes_ = 0;
   std::uint64_t control_wake_ups_ = 0;

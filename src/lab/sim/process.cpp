@@ -19,12 +19,12 @@ constexpr std::chrono::microseconds kLatestTimeOfDay = 9'000'000'000s;
 
 // The link seems so fast that the simulated packets add nothing to its load, and none is lost for want of
 // room.
-LinkFigures crowded_by_others(LinkFigures figures, double load, Duration age) {
+LinkStats crowded_by_others(LinkStats stats, double load, Duration age) {
   constexpr std::uint64_t kBytesPerSecond = 10'000'000'000;
-  figures.gauges[LinkGauge::kLearntBytesPerSecond].set(kBytesPerSecond);
-  figures.events[LinkEvent::kBytesSent].add(
+  stats.gauges[LinkGauge::kLearntBytesPerSecond].set(kBytesPerSecond);
+  stats.events[LinkEvent::kBytesSent].add(
       static_cast<std::uint64_t>(load * kBytesPerSecond * to_seconds(age)));
-  return figures;
+  return stats;
 }
 
 }  // namespace
@@ -62,7 +62,7 @@ void Process::run_control() {
   read(Channel::kControl, now);
   if (now >= control_->next_look()) read_pulses(now);
   if (now >= control_->next_beat()) read(Channel::kBeat, now);
-  for (const LinkVerdict& verdict : std::exchange(verdicts_, {})) control_->hear_verdict(verdict, now);
+  for (const LaneStatus& verdict : std::exchange(verdicts_, {})) control_->hear_verdict(verdict, now);
   if (job_done_ <= fabric_.now()) {
     job_done_ = kNever;
     job_->run();
@@ -196,7 +196,7 @@ void Process::check_link(PortNumber port) {
   fabric_.wake(router_, Thread::kData, fabric_.now());
 }
 
-void Process::judge(const LinkVerdict& verdict) {
+void Process::judge(const LaneStatus& verdict) {
   verdicts_.push_back(verdict);
   fabric_.wake(router_, Thread::kControl, fabric_.now());
 }
@@ -207,14 +207,14 @@ void Process::start_job(std::unique_ptr<PlanJob> job) {
   job_done_ = busy_until_ + fabric_.draw(late ? kLateJob : fabric_.hosts().plan_job);
 }
 
-LinkFigures Process::link_figures(PortNumber port) const {
-  const LinkFigures* figures = forwarder_.link_figures(port);
-  if (figures == nullptr) return {};
+LinkStats Process::link_stats(PortNumber port) const {
+  const LinkStats* stats = forwarder_.link_stats(port);
+  if (stats == nullptr) return {};
   const unsigned crowded = fabric_.hosts().crowded_ports;
   const std::size_t place = 7 * router_ + raw(port);
   if (crowded == 0 || place % crowded != 0 || std::ranges::count(fabric_.hosts().uncrowded, router_) > 0)
-    return *figures;
-  return crowded_by_others(*figures, 0.85 + 0.01 * static_cast<double>(place % 7), fabric_.now() - started_);
+    return *stats;
+  return crowded_by_others(*stats, 0.85 + 0.01 * static_cast<double>(place % 7), fabric_.now() - started_);
 }
 
 void Process::send(const LinkSession& link, ByteView datagrams, std::size_t segment_size,

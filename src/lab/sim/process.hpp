@@ -8,11 +8,11 @@
 #include <unordered_map>
 
 #include "core/control/control_plane.hpp"
-#include "core/control/stop_watch.hpp"
+#include "core/control/shutdown_monitor.hpp"
 #include "lab/sim/customers.hpp"
 #include "lab/sim/diary.hpp"
-#include "lab/sim/nonce_watch.hpp"
-#include "lab/sim/route_watch.hpp"
+#include "lab/sim/nonce_checker.hpp"
+#include "lab/sim/route_checker.hpp"
 #include "lab/sim/troubled_ports.hpp"
 #include "lab/trace/router_trace.hpp"
 
@@ -28,7 +28,7 @@ using DataReader = std::function<Instant(RouterIndex, std::vector<Datagram>&, Fo
 struct Surroundings {
   Fabric& fabric;
   Customers& customers;
-  NonceWatch& nonces;
+  NonceChecker& nonces;
   Originals& originals;
   std::atomic<std::uint64_t>& hops_off_default_routes;
   TroubledPorts& troubled_ports;
@@ -82,10 +82,10 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   void flush_sends() override {}
   void publish(std::shared_ptr<const ForwardingTable> table) override;
   void start_job(std::unique_ptr<PlanJob> job) override;
-  LinkFigures link_figures(PortNumber port) const override;
+  LinkStats link_stats(PortNumber port) const override;
 
   void send(const LinkSession& link, ByteView datagrams, std::size_t segment_size, std::uint8_t tos) override;
-  void judge(const LinkVerdict& verdict) override;
+  void judge(const LaneStatus& verdict) override;
   void deliver(ByteView ip_packet) override;
   void observe(const PacketEvent& event) override;
 
@@ -94,7 +94,7 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   Fabric& fabric_;
   Storage& storage_;
   SenderNonces nonces_;
-  RouteWatch routes_{surroundings_.troubled_ports.ports()};
+  RouteChecker routes_{surroundings_.troubled_ports.ports()};
   Duration clock_lead_;  // Of this machine's monotonic clock over the simulator's.
   const Instant started_ = fabric_.now();
   Duration wall_clock_;  // Then.
@@ -103,11 +103,11 @@ class Process final : ControlShell, ForwarderShell, PacketObserver {
   bool carrier_signalled_ = true;
   bool reload_signalled_ = false;
   bool stop_signalled_ = false;
-  std::optional<StopWatch> stop_;
+  std::optional<ShutdownMonitor> stop_;
   bool exited_ = false;
 
   // On their way from one thread to the other.
-  std::vector<LinkVerdict> verdicts_;
+  std::vector<LaneStatus> verdicts_;
   std::vector<PortNumber> links_to_check_;
   Instant ports_due_{};
 

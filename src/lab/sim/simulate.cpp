@@ -106,9 +106,9 @@ Outcome simulate(const Scenario& scenario, const Hosts& hosts, const CheckOption
   const double bytes = control_bytes(network.fabric()) - booting_bytes;
 
   HostRun records = network.records();
-  records.figures->more = {{"socket_overflows", socket_overflows(network)},
-                           {"cold_start_s", to_seconds(zero - power_on)},
-                           {"control_bytes_per_link_per_s", link_seconds > 0 ? bytes / link_seconds : 0}};
+  records.stats->more = {{"socket_overflows", socket_overflows(network)},
+                         {"cold_start_s", to_seconds(zero - power_on)},
+                         {"control_bytes_per_link_per_s", link_seconds > 0 ? bytes / link_seconds : 0}};
   progress("judging");
   outcome.report = check({scenario, {std::move(records)}}, options);
   find_detours_at_rest(outcome);

@@ -1,4 +1,4 @@
-// Which of a host's packets go into its router's TUN device. See docs/hosts.md.
+// Which of a host's packets go into its router's TUN device. See docs/guide/hosts.md.
 #pragma once
 
 #include <string>

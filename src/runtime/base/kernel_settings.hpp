@@ -1,4 +1,4 @@
-// The routing table in which a router meets BGP, and those that are its own. See docs/bgp.md.
+// The routing table in which a router meets BGP, and those that are its own. See docs/guide/bgp.md.
 #pragma once
 
 #include <optional>

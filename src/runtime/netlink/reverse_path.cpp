@@ -98,7 +98,7 @@ bool has_reverse_path_filter() {
   return is_found;
 }
 
-bool FirewallWatch::may_filter_by_route() {
+bool FirewallMonitor::may_filter_by_route() {
   const auto ask = [](int what, int flags, const Visit& visit) {
     return Request(NFNL_SUBSYS_NFTABLES << 8 | what, flags, nfgenmsg{}).try_to_run(visit, NETLINK_NETFILTER);
   };

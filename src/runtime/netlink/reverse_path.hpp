@@ -19,7 +19,7 @@ bool has_reverse_path_filter();
 
 // Whether a rule of the host's firewall looks at routes, as a reverse path filter must. True if it cannot be
 // told.
-class FirewallWatch {
+class FirewallMonitor {
  public:
   bool may_filter_by_route();
 

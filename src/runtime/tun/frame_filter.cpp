@@ -5,7 +5,7 @@
 #include <atomic>
 
 #include "core/forward/ip_packet.hpp"
-#include "core/link/queue/minorities.hpp"
+#include "core/link/queue/protected_traffic.hpp"
 #include "runtime/base/bpf_code.hpp"
 
 namespace plantain {
@@ -106,12 +106,12 @@ struct Layout {
 
 Code read_header(const Layout& layout, std::int32_t start) {
   Code code = joined({pass_if_shorter(start + layout.size), read_packet(BPF_B, start + layout.protocol),
-                      if_equal(kValue, IPPROTO_TCP, with_number(BPF_MOV, kKind, Minorities::kTcp)),
+                      if_equal(kValue, IPPROTO_TCP, with_number(BPF_MOV, kKind, ProtectedTraffic::kTcp)),
                       read_packet(BPF_H, start), with_number(BPF_RSH, kValue, layout.tos_shift),
                       with_number(BPF_AND, kValue, 0xfc)});
   for (int tos = 0; tos <= UINT8_MAX; tos += 4) {
     if (class_of(tos) == TrafficClass::kExpedited)
-      code = joined({code, if_equal(kValue, tos, with_number(BPF_MOV, kKind, Minorities::kVoice))});
+      code = joined({code, if_equal(kValue, tos, with_number(BPF_MOV, kKind, ProtectedTraffic::kVoice))});
   }
   for (std::int32_t place = layout.addresses; place < layout.size; place += 4) {
     code = joined({code, read_packet(BPF_W, start + place), with_register(BPF_XOR, kPair, kValue),
@@ -124,7 +124,7 @@ Code find_kind_and_pair(std::int32_t start) {
   const Code ipv6 = read_header({kIpv6HeaderSize, 4, 6, kIpv6SourceOffset}, start);
   const Code ipv4 = joined({read_header({kIpv4HeaderSize, 0, 9, kIpv4SourceOffset}, start),
                             {{BPF_JMP | BPF_JA, 0, 0, std::int16_t(ipv6.size()), 0}}});
-  return joined({with_number(BPF_MOV, kKind, Minorities::kOther), with_number(BPF_MOV, kPair, 0),
+  return joined({with_number(BPF_MOV, kKind, ProtectedTraffic::kOther), with_number(BPF_MOV, kPair, 0),
                  pass_if_shorter(start + 1), read_packet(BPF_B, start), with_number(BPF_RSH, kValue, 4),
                  if_equal(kValue, 4, ipv4), ipv6, with_number(BPF_RSH, kPair, 32 - kPairBits),
                  with_number(BPF_AND, kPair, (1 << kPairBits) - 1),
@@ -158,15 +158,16 @@ Code filter_with(const FileDescriptor& map, std::int32_t ip_start) {
   const Code voice_earns = earn(offsetof(QueueMemory, voice_credit));
   const Code tcp_earns = earn(offsetof(QueueMemory, tcp_credit));
   const Code within_limit =
-      joined({if_equal(kKind, Minorities::kVoice, tcp_earns), if_equal(kKind, Minorities::kTcp, voice_earns),
-              if_equal(kKind, Minorities::kOther, joined({voice_earns, tcp_earns})),
+      joined({if_equal(kKind, ProtectedTraffic::kVoice, tcp_earns),
+              if_equal(kKind, ProtectedTraffic::kTcp, voice_earns),
+              if_equal(kKind, ProtectedTraffic::kOther, joined({voice_earns, tcp_earns})),
               earn(offsetof(QueueMemory, light_credit)), charge_pair(), count_and_pass()});
   const Code minorities =
-      joined({if_equal(kKind, Minorities::kTcp, pass_on_credit(offsetof(QueueMemory, tcp_credit))),
+      joined({if_equal(kKind, ProtectedTraffic::kTcp, pass_on_credit(offsetof(QueueMemory, tcp_credit))),
               read_pair(kValue), read_offered(kArgument, kLightBurst),
               if_less(kValue, kArgument, pass_on_credit(offsetof(QueueMemory, light_credit)))});
   const Code beyond_limit =
-      joined({if_equal(kKind, Minorities::kVoice, pass_on_credit(offsetof(QueueMemory, voice_credit))),
+      joined({if_equal(kKind, ProtectedTraffic::kVoice, pass_on_credit(offsetof(QueueMemory, voice_credit))),
               if_below(offsetof(QueueMemory, most_with_minorities), minorities),
               keep_bytes(with_number(BPF_MOV, kValue, 0))});
   return joined({with_register(BPF_MOV, kPacket, kArgument), find_queue(map), find_kind_and_pair(ip_start),

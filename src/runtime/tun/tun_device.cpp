@@ -11,7 +11,7 @@
 #include <cstring>
 
 #include "runtime/netlink/netlink.hpp"
-#include "runtime/netlink/queue_figures.hpp"
+#include "runtime/netlink/queue_stats.hpp"
 #include "runtime/tun/offload.hpp"
 #include "runtime/tun/tun_steering.hpp"
 
@@ -193,7 +193,7 @@ bool TunDevice::apply_mtu() const {
 bool TunDevice::is_set_up() const { return !kernel_interface(index_) || has_kernel_route_by(index_); }
 
 void TunDevice::count_drops() {
-  const std::optional<QueueFigures> found = queue_figures(first_queue_, index_);
+  const std::optional<QueueStats> found = queue_stats(first_queue_, index_);
   queue_length_ = found ? std::max<std::size_t>(found->length, kStockQueueLength) : kLongestQueue;
   if (found && found->dropped_sends > dropped_sends_)
     drops_ += found->dropped_sends - std::exchange(dropped_sends_, found->dropped_sends);

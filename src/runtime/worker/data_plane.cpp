@@ -66,7 +66,7 @@ void DataPlane::check_link(PortNumber port) {
 }
 
 int DataPlane::verdict_descriptor() const { return parts_->mail.verdicts.descriptor(); }
-std::vector<LinkVerdict> DataPlane::take_verdicts() { return parts_->mail.verdicts.take_all(); }
+std::vector<LaneStatus> DataPlane::take_verdicts() { return parts_->mail.verdicts.take_all(); }
 
 Duration DataPlane::recent_lateness() const {
   Duration worst{};
@@ -90,9 +90,9 @@ DataPlaneCounters DataPlane::counters() const {
   return total;
 }
 
-LinkFigures DataPlane::link_figures(PortNumber port) const {
-  LinkFigures total;
-  for (WorkerThread& thread : parts_->threads) thread.worker().add_link_figures_to(total, port);
+LinkStats DataPlane::link_stats(PortNumber port) const {
+  LinkStats total;
+  for (WorkerThread& thread : parts_->threads) thread.worker().add_link_stats_to(total, port);
   return total;
 }
 

@@ -18,7 +18,7 @@ namespace plantain {
 struct DataPlaneCounters {
   ForwardCounters forwarding;
   IoCounters io;
-  std::map<PortNumber, LinkFigures> links;
+  std::map<PortNumber, LinkStats> links;
   std::uint64_t unread = 0;  // Of `io`, what customers sent that was dropped before the forwarder saw it.
 };
 
@@ -59,16 +59,16 @@ class DataPlane {
   void check_link(PortNumber port);
   // Polls as readable while verdicts wait.
   int verdict_descriptor() const;
-  std::vector<LinkVerdict> take_verdicts();
+  std::vector<LaneStatus> take_verdicts();
 
   // Each is the worst worker's; see WorkerLateness. A rise in the first makes verdict_descriptor() readable.
   Duration recent_lateness() const;
   Duration overdue(Instant now) const;
-  // Any worker is; see ThrottleWatch.
+  // Any worker is; see ThrottleDetector.
   bool is_throttled() const;
 
   DataPlaneCounters counters() const;
-  LinkFigures link_figures(PortNumber port) const;
+  LinkStats link_stats(PortNumber port) const;
 
   PairBook& pair_book();
   void send_pair_notes(std::vector<std::pair<RouterId, Bytes>> notes);

@@ -73,7 +73,7 @@ constexpr double kFull = 1.0 / 16;
 // A hub gets no more of a swamped host than any other worker, so it takes many turns to read its backlog.
 constexpr int kTurnsOfAHub = 20;
 constexpr Duration kLongestForeseen = 400ms;
-// Enough at once for the inquiries and hand-overs of a failure. Steady voice must not end all batching.
+// Enough at once for the indirect probes and hand-overs of a failure. Steady voice must not end all batching.
 constexpr int kWakingsAtOnce = 16;
 constexpr Duration kBetweenWakings = 20ms;
 

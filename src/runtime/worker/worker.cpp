@@ -58,8 +58,8 @@ void Worker::add_counters_to(DataPlaneCounters& total) const {
   total.forwarding.add(forwarder_.counters());
   total.io.add(counters_);
   for (std::size_t port = 1; port < kPortSlots; ++port) {
-    if (forwarder_.link_figures(PortNumber(port)) != nullptr)
-      forwarder_.add_link_figures_to(total.links[PortNumber(port)], PortNumber(port));
+    if (forwarder_.link_stats(PortNumber(port)) != nullptr)
+      forwarder_.add_link_stats_to(total.links[PortNumber(port)], PortNumber(port));
   }
   total.io[IoEvent::kSocketOverflow].add(wiring_.underlay->drops());
   const std::uint64_t overflows = access_.drops();

@@ -7,7 +7,7 @@
 #include "runtime/worker/access.hpp"
 #include "runtime/worker/data_plane.hpp"
 #include "runtime/worker/heap_trimmer.hpp"
-#include "runtime/worker/memory_watch.hpp"
+#include "runtime/worker/memory_monitor.hpp"
 #include "runtime/worker/scheduler.hpp"
 
 namespace plantain {
@@ -22,7 +22,7 @@ struct WorkerMail {
   // By worker: it has read all that came before this. Each looks at its inputs every kReviewInterval.
   std::vector<std::atomic<Instant>> read_until;
   Mailbox<ProbeAnswer> answers;
-  Mailbox<LinkVerdict> verdicts;
+  Mailbox<LaneStatus> verdicts;
   PairBook pairs;
 };
 
@@ -39,8 +39,8 @@ class Worker final : ForwarderShell {
   void leave_device_unread() { access_.leave_device_unread(); }
 
   void add_counters_to(DataPlaneCounters& total) const;
-  void add_link_figures_to(LinkFigures& total, PortNumber port) const {
-    forwarder_.add_link_figures_to(total, port);
+  void add_link_stats_to(LinkStats& total, PortNumber port) const {
+    forwarder_.add_link_stats_to(total, port);
   }
 
   // The rest are for the worker's own. Polls as readable while something waits, or is -1.
@@ -68,7 +68,7 @@ class Worker final : ForwarderShell {
   }
   void send_by(Strand strand, const LinkSession& link, ByteView datagrams, std::size_t segment_size,
                std::uint8_t tos) override;
-  void judge(const LinkVerdict& verdict) override { mail_.verdicts.put(verdict); }
+  void judge(const LaneStatus& verdict) override { mail_.verdicts.put(verdict); }
   void pass_on(ByteView report, bool is_detoured) override;
   void deliver(ByteView ip_packet) override { access_.deliver(ip_packet); }
   void deliver_frame(const TcpFrame& frame) override { access_.deliver_frame(frame); }
@@ -85,7 +85,7 @@ class Worker final : ForwarderShell {
   Forwarder forwarder_;
   ReceiveBatch batch_;
   HeapTrimmer heap_;
-  MemoryWatch memory_;
+  MemoryMonitor memory_;
   std::uint64_t socket_drops_ = 0;
 
   LatestBox<std::shared_ptr<const ForwardingTable>> tables_;

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "common/base/thread_priority.hpp"
-#include "runtime/worker/throttle_watch.hpp"
+#include "runtime/worker/throttle_detector.hpp"
 
 namespace plantain {
 
@@ -32,7 +32,7 @@ void WorkerThread::run() {
   LinuxHost host(routers_nice);
   Scheduler scheduler({settings_.batching, settings_.workers, worker_.full_round(), std::random_device{}()},
                       host, Instant::clock::now());
-  ThrottleWatch throttle;
+  ThrottleDetector throttle;
   Duration pause{};
   for (Instant wake = kNever; !stopping_;) {
     wait_for_work(wake, scheduler);
@@ -47,7 +47,7 @@ void WorkerThread::run() {
     wake = plan.goes_on ? now : std::max(std::min(next_look, next_send), now);
     if (throttle.is_throttled()) {
       plan.late = std::max(plan.late, now - due);
-      wake = std::min(wake, now + ThrottleWatch::kTick);
+      wake = std::min(wake, now + ThrottleDetector::kTick);
     }
     // Only a missed round shows that the device's packets are old, or tells other workers that this one's
     // are.

@@ -114,14 +114,14 @@ ExitCode run_share(const Scenario& scenario, const RunArguments& arguments) {
                             .shared = read_shared_run(arguments)};
   if (folders.size() > 1 && options.shared->start > std::chrono::system_clock::now())
     throw InputError(out, "it already holds a run");
-  HostFigures figures = run_on_this_host(scenario, options);
+  HostStats stats = run_on_this_host(scenario, options);
   for (const fs::path& folder : folders) pack_run_folder(folder, scenario);
-  figures.problems.insert(figures.problems.end(), figures.shortfalls.begin(), figures.shortfalls.end());
-  for (const std::string& problem : figures.problems) fmt::print(stderr, "Problem: {}\n", problem);
+  stats.problems.insert(stats.problems.end(), stats.shortfalls.begin(), stats.shortfalls.end());
+  for (const std::string& problem : stats.problems) fmt::print(stderr, "Problem: {}\n", problem);
   fmt::print("Gather {} with the other hosts' folders, and give them to `plantain check`.\n",
              printable(out.string()));
-  if (!figures.deaths.empty()) return ExitCode::kAnswerIsNo;
-  return figures.problems.empty() ? ExitCode::kOk : ExitCode::kCouldNotRun;
+  if (!stats.deaths.empty()) return ExitCode::kAnswerIsNo;
+  return stats.problems.empty() ? ExitCode::kOk : ExitCode::kCouldNotRun;
 }
 
 ExitCode run_whole(Scenario scenario, const RunArguments& arguments) {

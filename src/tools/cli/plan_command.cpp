@@ -229,7 +229,7 @@ std::string report_rollout(const PlanOptions& options, const Scenario& scenario,
           {static_cast<NodeIndex>(pair.source), static_cast<NodeIndex>(pair.destination), part});
   }
   if (!options.igp.empty()) {
-    // As docs/stock-routers.md sets each up.
+    // As docs/guide/stock-routers.md sets each up.
     const bool is_ospf = options.igp == "ospf";
     const StockPlan plan = plan_among_stock_routers(
         topology, question, is_ospf ? LinkSubnets::kSuppressed : LinkSubnets::kAdvertised,

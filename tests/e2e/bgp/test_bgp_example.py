@@ -12,7 +12,7 @@ from calm_host import on_calm_host
 from known_issues import expect_owed, known_issue
 from routers import wait_for
 from test_bgp_tables import wait_for_exits, wait_for_metrics
-from test_sentinel import sentinel_of
+from test_supervisor import supervisor_of
 from test_wrong_exits import BORDER
 from wired_hosts import Host, endpoint
 
@@ -156,8 +156,8 @@ def test_a_border_that_stands_still_draws_no_traffic(borders):
 
 
 def signal_service(router, number):
-    """The sentinel first, or it would act."""
-    processes = sentinel_of(router.process), router.process.pid
+    """The supervisor first, or it would act."""
+    processes = supervisor_of(router.process), router.process.pid
     for process in processes:
         os.kill(process, number)
     return processes

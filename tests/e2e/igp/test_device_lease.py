@@ -9,7 +9,7 @@ import time
 import pytest
 
 from routers import wait_for
-from test_sentinel import sentinel_of
+from test_supervisor import supervisor_of
 from test_stock_routers import FIRST, SECOND, delivers, is_carried, stock, traffic
 from test_stock_upgrades import make_network, start
 
@@ -24,8 +24,8 @@ def filters(network):
 def test_a_firewalls_reload_leaves_a_frozen_services_traffic_with_the_igp(start):
     network = start([(1, 3, 10), (3, 2, 10)])
     router = network.plantainds[FIRST]
-    sentinel = sentinel_of(router)
-    os.kill(sentinel, signal.SIGSTOP)
+    supervisor = supervisor_of(router)
+    os.kill(supervisor, signal.SIGSTOP)
     try:
         router.send_signal(signal.SIGSTOP)
         os.waitpid(router.pid, os.WUNTRACED)
@@ -36,7 +36,7 @@ def test_a_firewalls_reload_leaves_a_frozen_services_traffic_with_the_igp(start)
         assert stream.lost() == 0
         assert network.run_in(FIRST, "nft list tables") == ""
     finally:
-        os.kill(sentinel, signal.SIGCONT)
+        os.kill(supervisor, signal.SIGCONT)
     router.send_signal(signal.SIGCONT)
     before = network.show(SECOND, "counters")["data"]["delivered"]
     wait_for(lambda: is_carried(network) and delivers(network) and

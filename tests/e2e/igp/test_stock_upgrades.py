@@ -13,7 +13,7 @@ import pytest
 from calm_host import on_calm_host
 from routers import wait_for
 from test_capture import SHARE_A_NEXT_HOP, way_after
-from test_sentinel import sentinel_of
+from test_supervisor import supervisor_of
 from test_stock_routers import FIRST, SECOND, delivers, is_carried, model, run_from_page, stock, traffic
 
 pytestmark = pytest.mark.root
@@ -390,7 +390,7 @@ def test_a_box_whose_local_rule_comes_late_still_captures(make_network):
     assert "expires" in network.run_in(FIRST, "nft list ruleset")
 
 
-def test_a_late_sentinel_removes_nothing_of_a_successor_that_has_made_its_own_device(make_network):
+def test_a_late_supervisor_removes_nothing_of_a_successor_that_has_made_its_own_device(make_network):
     def has_bypass():
         routes = network.run_in(FIRST, "ip route show table all proto 112")
         return "throw 30.0.0.0/24 table 1120100001" in routes and "default dev pl0 table 1120100001" in routes
@@ -400,19 +400,19 @@ def test_a_late_sentinel_removes_nothing_of_a_successor_that_has_made_its_own_de
     upgrade(network, FIRST, lambda text: network.run_in(FIRST, "ip link del pl0") + patient(text))
     upgrade(network, SECOND, lambda text: patient(text).replace('["172', '["0.0.0.0/0", "172'))
     wait_for(has_bypass, "the routes")
-    sentinel = sentinel_of(network.plantainds[FIRST])
+    supervisor = supervisor_of(network.plantainds[FIRST])
     with adopting_orphans():
-        os.kill(sentinel, signal.SIGSTOP)
+        os.kill(supervisor, signal.SIGSTOP)
         network.plantainds[FIRST].kill()
         network.plantainds[FIRST].wait()
     try:
         network.start_plantaind(FIRST)
         wait_for(has_bypass, "the successor's routes")
-        os.kill(successors := sentinel_of(network.plantainds[FIRST]), signal.SIGSTOP)
+        os.kill(successors := supervisor_of(network.plantainds[FIRST]), signal.SIGSTOP)
         network.plantainds[FIRST].send_signal(signal.SIGSTOP)  # Or it would put them back.
     finally:
-        os.kill(sentinel, signal.SIGCONT)
-        status = os.waitpid(sentinel, 0)[1]
+        os.kill(supervisor, signal.SIGCONT)
+        status = os.waitpid(supervisor, 0)[1]
     was_spared = has_bypass()
     os.kill(successors, signal.SIGCONT)
     assert status == 0 and was_spared

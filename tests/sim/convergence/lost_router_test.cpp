@@ -1,7 +1,7 @@
 // A router's death is one piece of news (rules L16 and F6).
 #include <gtest/gtest.h>
 
-#include "core/linkstate/database.hpp"
+#include "core/linkstate/lsdb.hpp"
 #include "lab/scenario/churn.hpp"
 #include "lab/sim/convergence.hpp"
 

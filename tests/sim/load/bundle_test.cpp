@@ -17,7 +17,7 @@ struct Story {
   int members = 4;
   double load = 0.65;  // Of all members together.
   std::string settings;
-  bool has_way_round = false;
+  bool has_alternate_path = false;
   int seconds = 7;
   double zipf = 0;
 };
@@ -32,7 +32,7 @@ Report run(const Story& story) {
                          1 + member % 3, kWireMbps / story.members / story.load);
   }
   links += R"(, {"a": "a", "b": "w", "cost": 2, "capacity_mbps": 9999})";
-  if (story.has_way_round) links += R"(, {"a": "w", "b": "z", "cost": 2, "capacity_mbps": 9999})";
+  if (story.has_alternate_path) links += R"(, {"a": "w", "b": "z", "cost": 2, "capacity_mbps": 9999})";
   const ScratchFolder folder;
   folder.write("map.json", fmt::format(R"({{"routers": [{{"name": "a"}}, {{"name": "p"}}, {{"name": "q"}},
       {{"name": "r"}}, {{"name": "w"}}, {{"name": "z"}}], "links": [{}]}})",
@@ -85,7 +85,7 @@ TEST(Bundles, OnlyAFailedMembersFlowsMove) {
                .settings = fmt::format("events = [{{ at = 1, do = 'link_down', link = ['p', 'q', {0}] }},"
                                        "{{ at = 4, do = 'link_up', link = ['p', 'q', {0}] }}]",
                                        member),
-               .has_way_round = true});
+               .has_alternate_path = true});
       EXPECT_EQ(report.packets.downgraded, 0);
       EXPECT_GT(report.flows_moved_per_change, 0.05);
       EXPECT_LT(report.flows_moved_per_change, 0.33);
@@ -97,7 +97,7 @@ TEST(Bundles, SourcesSteerRoundAnyMemberThatALargeFlowFills) {
   for (const char* upgraded : {"'a'", "'a', 'p', 'q'"}) {
     SCOPED_TRACE(upgraded);
     const Report report =
-        run({.upgraded = upgraded, .load = 0.8, .has_way_round = true, .seconds = 12, .zipf = 1.1});
+        run({.upgraded = upgraded, .load = 0.8, .has_alternate_path = true, .seconds = 12, .zipf = 1.1});
     EXPECT_GT(report.capacity.delivered_share(), 0.999);
   }
 }

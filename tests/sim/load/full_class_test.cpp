@@ -41,7 +41,7 @@ TEST(FullClass, DoesSoBetweenLegacyEnds) {
   expect_no_loss(story);
 }
 
-// The satellite is the cheapest way round, and could not carry the excess.
+// The satellite is the cheapest alternate path, and could not carry the excess.
 TEST(FullClass, KeepsOffTheLinksThatItAvoids) {
   for (const PathChoice choice : {PathChoice::kShortest, PathChoice::kFastest, PathChoice::kSpread}) {
     LoadStory story = triangle({{kVideo}, choice, {"satellite"}}, 20);

@@ -4,7 +4,7 @@
 
 #include "lab/emulation/random.hpp"
 #include "lab/sim/agenda.hpp"
-#include "lab/sim/nonce_watch.hpp"
+#include "lab/sim/nonce_checker.hpp"
 #include "lab/sim/socket.hpp"
 
 namespace plantain::sim {
@@ -69,14 +69,14 @@ TEST(Socket, ACutLosesOnlyWhatItsOwnFibreStillCarries) {
   EXPECT_EQ(read_marks(socket, 9ms), (std::vector{1, 3}));
 }
 
-TEST(NonceWatch, NoticesACounterThatARestartedSenderUsesAgainUnderOneKey) {
-  const auto send = [](NonceWatch& watch, std::uint8_t key, std::uint8_t body = 0) {
+TEST(NonceChecker, NoticesACounterThatARestartedSenderUsesAgainUnderOneKey) {
+  const auto send = [](NonceChecker& watch, std::uint8_t key, std::uint8_t body = 0) {
     Bytes datagram;
     append(datagram, DatagramHeader{.kind = DatagramKind::kData, .counter = 1});
     datagram.resize(kHeaderSize + 1 + kTagSize, body);
     SenderNonces(watch).sent_data({.port = PortNumber{1}, .send_key = {.key = {key}}}, datagram);
   };
-  NonceWatch watch;
+  NonceChecker watch;
   send(watch, 1);
   send(watch, 2);
   send(watch, 1);  // A repair.

@@ -8,16 +8,16 @@
 #include <memory>
 
 #include "common/base/time.hpp"
-#include "core/control/prefixes/absentees.hpp"
+#include "core/control/prefixes/expected_routers.hpp"
 #include "core/control/prefixes/generations.hpp"
-#include "core/control/prefixes/newcomers.hpp"
+#include "core/control/prefixes/initial_sync.hpp"
 #include "core/linkstate/part_queue.hpp"
 
 namespace plantain {
 
 class PrefixKeeper {
  public:
-  PrefixKeeper(RouterId self, const Database& database);
+  PrefixKeeper(RouterId self, const Lsdb& database);
 
   // The database stored this part.
   void read(AdvertKey key, Instant now);
@@ -25,11 +25,11 @@ class PrefixKeeper {
   void note_lacked(std::vector<RouterId> owners);
   // Call it before `routes` are used with table().
   void advance(const std::shared_ptr<const RouteTable>& routes, PrefixOwners::Start start, Instant now);
-  Instant next_wake() const { return std::min({next_slice(), absentees_.next_wake(), next_review_}); }
+  Instant next_wake() const { return std::min({next_slice(), expected_routers_.next_wake(), next_review_}); }
 
   const std::shared_ptr<const PrefixTable>& table() const { return table_; }
   // The table has held a whole generation of this router's own.
-  bool has_own_prefixes() const { return !newcomers_.is_incomplete(self_); }
+  bool has_own_prefixes() const { return !initial_sync_.is_incomplete(self_); }
   bool is_idle() const { return next_wake() == kNever && table_->owners().newcomers.empty(); }
 
  private:
@@ -39,18 +39,18 @@ class PrefixKeeper {
   void apply_slice();
   void meet_routers(const std::shared_ptr<const RouteTable>& routes, Instant now);
   void review_owners(PrefixOwners::Start start, Instant now);
-  Newcomers::Progress progress_of(RouterId owner) const;
+  InitialSync::Progress progress_of(RouterId owner) const;
   PrefixOwners::Standing standing_of(RouterId owner) const;
   std::vector<PrefixOwners::Newcomer> list_newcomers(bool is_starting);
 
   RouterId self_;
-  const Database& database_;
+  const Lsdb& database_;
   std::shared_ptr<const PrefixTable> table_;
   std::shared_ptr<const RouteTable> routes_;
   PartQueue waiting_;
   Generations generations_;
-  Newcomers newcomers_;
-  Absentees absentees_{self_, database_};
+  InitialSync initial_sync_;
+  ExpectedRouters expected_routers_{self_, database_};
   absl::btree_set<RouterId> aggregators_;  // The few routers that have ever stated aggregates.
   absl::btree_set<RouterId> to_review_;
   std::vector<RouterId> lacked_;

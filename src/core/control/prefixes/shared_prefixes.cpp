@@ -13,8 +13,7 @@ constexpr Duration kRest = 1s;
 
 bool SharedPrefixes::is_current(Instant now) const { return now < next_sweep_ + kRest; }
 
-void SharedPrefixes::sweep_on(const Database& database, const PrefixTable& table, OwnerSets& sets,
-                              Instant now) {
+void SharedPrefixes::sweep_on(const Lsdb& database, const PrefixTable& table, OwnerSets& sets, Instant now) {
   if (now < next_sweep_) return;
   std::size_t work = 0;
   for (auto entry = database.adverts().lower_bound(next_); entry != database.adverts().end(); ++entry) {

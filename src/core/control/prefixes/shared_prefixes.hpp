@@ -5,14 +5,14 @@
 
 #include "core/balance/displaced_routes.hpp"
 #include "core/forward/prefix_table.hpp"
-#include "core/linkstate/database.hpp"
+#include "core/linkstate/lsdb.hpp"
 
 namespace plantain {
 
 class SharedPrefixes {
  public:
   // Adds to `sets` what it finds, and at the end of a sweep removes the rest.
-  void sweep_on(const Database& database, const PrefixTable& table, OwnerSets& sets, Instant now);
+  void sweep_on(const Lsdb& database, const PrefixTable& table, OwnerSets& sets, Instant now);
   // A sweep has just ended.
   bool is_current(Instant now) const;
 

@@ -42,10 +42,10 @@ MemberWeights BundleKeeper::present_weights(const RouterSettings& settings) cons
   return weights;
 }
 
-bool BundleKeeper::weigh(const RouterSettings& settings, Figures figures, Instant now) {
+bool BundleKeeper::weigh(const RouterSettings& settings, Figures stats, Instant now) {
   if (now >= next_reading_) {
     next_reading_ = now + kShortestReadingInterval;
-    const auto read = [&](PortNumber port) { return reading_of(figures(port), capacity_of(port, settings)); };
+    const auto read = [&](PortNumber port) { return reading_of(stats(port), capacity_of(port, settings)); };
     for (const std::vector<PortNumber>& bundle : bundles_) weigher_.review(bundle, read, now);
     MemberWeights weights = present_weights(settings);
     is_outdated_ |= weights != weights_;

@@ -9,11 +9,11 @@ namespace plantain {
 
 class BundleKeeper {
  public:
-  using Figures = absl::FunctionRef<LinkFigures(PortNumber)>;
+  using Figures = absl::FunctionRef<LinkStats(PortNumber)>;
 
   void follow(const Graph& installed, const RouterSettings& settings, bool has_new_ports);
   // Call it at least every 100 ms. Returns whether the weights have changed since the last call.
-  bool weigh(const RouterSettings& settings, Figures figures, Instant now);
+  bool weigh(const RouterSettings& settings, Figures stats, Instant now);
 
   const MemberWeights& weights() const { return weights_; }
   // Null if no two of its links are parallel.

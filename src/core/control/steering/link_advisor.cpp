@@ -48,12 +48,12 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
     const LinkOnMap map{link,  far_end,     adjacency->settings().cost,
                         graph, owner_sets_, shared_prefixes_.is_current(now)};
     if (reads && map.knows_all_owners && waits_for_starved_neighbor(port.meter.log, *adjacency, now) &&
-        port.trial.may_have_way_round(map, now))
+        port.trial.may_have_alternate_path(map, now))
       adjacency->leave_starved_neighbor(now);
     port.trial.note(
         {map, port.meter, board_, adjacency->is_held_down(now), adjacency->is_held_for_failure(now)}, now);
     LinkAdvice advice = port.trial.advice();
-    const ShrinkWatch& shrink = port.meter.shrink;
+    const DegradationDetector& shrink = port.meter.shrink;
     advice.probe = advice.remedy == Remedy::kNone ? port.teller.probe() : shrink.probe();
     advice.has_shrunk = shrink.is_left();
     advice.had_grade = port.trial.was_graded(now);
@@ -79,9 +79,9 @@ void LinkAdvisor::read(Port& port, const Adjacency& adjacency, Address link, boo
   if (adjacency.status() != LinkStatus::kUp && adjacency.status() != LinkStatus::kLossy)
     return port.meter.note_silence();
   const PortSettings& settings = adjacency.settings();
-  const LinkFigures figures = shell.link_figures(settings.number);
-  LinkReading reading = reading_of(figures, settings.capacity_mbps);
-  port.shed.add_to(reading, figures.gauges(LinkGauge::kShedBytes), shell.workers_lateness() > 0ns);
+  const LinkStats stats = shell.link_stats(settings.number);
+  LinkReading reading = reading_of(stats, settings.capacity_mbps);
+  port.shed.add_to(reading, stats.gauges(LinkGauge::kShedBytes), shell.workers_lateness() > 0ns);
   reading.is_lossy = is_lossy;
   if (std::exchange(port.probes_passed, reading.probes_passed) < reading.probes_passed) {
     port.teller.note_probe_passed();

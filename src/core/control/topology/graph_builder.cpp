@@ -72,7 +72,7 @@ std::vector<Link> links_of(const std::vector<Link>& listed, const GraphShape* ol
 
 }  // namespace
 
-GraphBuilder::GraphBuilder(RouterId self, const Database& database, Instant now)
+GraphBuilder::GraphBuilder(RouterId self, const Lsdb& database, Instant now)
     : self_(self), database_(database), graph_{.features = kFeatures} {
   reshape(now);
 }

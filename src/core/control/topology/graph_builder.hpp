@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "common/base/time.hpp"
-#include "core/control/topology/alarm_watch.hpp"
+#include "core/control/topology/false_alarm_monitor.hpp"
 #include "core/control/topology/spacer.hpp"
-#include "core/linkstate/database.hpp"
+#include "core/linkstate/lsdb.hpp"
 #include "core/routing/graph.hpp"
 
 namespace plantain {
@@ -19,7 +19,7 @@ class GraphBuilder {
   // When a change of shape is taken in.
   enum class Pace : std::uint8_t { kLater, kSpaced, kAtOnce };
 
-  GraphBuilder(RouterId self, const Database& database, Instant now);
+  GraphBuilder(RouterId self, const Lsdb& database, Instant now);
 
   // The database stored this part, which holds links.
   void read(AdvertKey key, Instant now);
@@ -32,7 +32,7 @@ class GraphBuilder {
   std::vector<EdgeIndex> take_missed_alarms() { return std::exchange(missed_alarms_, {}); }
 
   std::vector<RouterId> routers_without(std::uint32_t feature) const;
-  AlarmWatch& alarms() { return alarms_; }
+  FalseAlarmMonitor& alarms() { return alarms_; }
   bool is_idle() const { return !needs_reshape_; }
 
  private:
@@ -58,7 +58,7 @@ class GraphBuilder {
   bool is_catching_up(Instant now, double slowness);
 
   RouterId self_;
-  const Database& database_;
+  const Lsdb& database_;
   Graph graph_;
   std::vector<Listing> listings_;                              // By edge.
   std::vector<bool> drained_;                                  // By node.
@@ -67,7 +67,7 @@ class GraphBuilder {
   absl::btree_map<AdvertKey, StatedLabels> labels_;            // Of the parts that have any.
   absl::btree_set<RouterId> lost_;                             // As the edges are priced.
   absl::btree_map<RouterId, Sequence> last_accused_;
-  AlarmWatch alarms_;
+  FalseAlarmMonitor alarms_;
   std::vector<EdgeIndex> missed_alarms_;
   bool changed_ = false;
   bool needs_reshape_ = false;

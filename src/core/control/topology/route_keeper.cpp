@@ -65,7 +65,7 @@ void RouteKeeper::learn(GraphPtr latest, std::span<const EdgeIndex> repriced,
   recent_ = std::make_shared<RecentCosts>(RecentCosts{std::move(latest), std::move(former)});
 }
 
-bool RouteKeeper::follow(const OrderedViews& views, const OrderedViews::Moves& moves, Instant now) {
+bool RouteKeeper::follow(const OrderedFib& views, const OrderedFib::Moves& moves, Instant now) {
   const GraphShape& shape = *views.latest()->shape;
   const auto follow_tree = [&](std::shared_ptr<const RouteTable>& table, const RouteTree& tree,
                                std::span<const NodeIndex> nodes, const RouteTable* twin) {

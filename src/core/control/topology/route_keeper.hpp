@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "core/control/topology/ordered_views.hpp"
+#include "core/control/topology/ordered_fib.hpp"
 #include "core/forward/forwarding_table.hpp"
 #include "core/routing/recent_costs.hpp"
 
@@ -18,7 +18,7 @@ class RouteKeeper {
   void learn(GraphPtr latest, std::span<const EdgeIndex> repriced, std::span<const EdgeIndex> alarmed,
              Instant now);
   // Returns whether a router has been cut off or brought back, or left to a last resort or freed from one.
-  bool follow(const OrderedViews& views, const OrderedViews::Moves& moves, Instant now);
+  bool follow(const OrderedFib& views, const OrderedFib::Moves& moves, Instant now);
   // Call it after follow(). `has_doubts` says whether any link is in doubt (rule M7).
   void hope(bool has_doubts);
 

@@ -10,10 +10,10 @@
 #include <vector>
 
 #include "core/link/arq/bundler.hpp"
-#include "core/link/arq/burst_watch.hpp"
+#include "core/link/arq/burst_loss_detector.hpp"
 #include "core/link/arq/delay_gauge.hpp"
 #include "core/link/arq/lag_detector.hpp"
-#include "core/link/arq/size_watch.hpp"
+#include "core/link/arq/mtu_black_hole_detector.hpp"
 #include "core/link/arq/strand_delays.hpp"
 #include "core/link/arq/strand_moves.hpp"
 #include "core/link/base/delivery.hpp"
@@ -46,7 +46,7 @@ class OutboundStream {
         strand_use_(strands) {}
 
   Bundler& bundler() { return bundler_; }
-  SizeWatch& sizes() { return sizes_; }
+  MtuBlackHoleDetector& sizes() { return sizes_; }
   bool has_strands() const { return strand_use_ == StrandUse::kAlways || lag_.has_strands(); }
   bool do_strands_lose(Instant now) const { return has_strands() && strands_.is_losing(now); }
   // For the records that are added from now on.
@@ -180,8 +180,8 @@ class OutboundStream {
   bool is_count_blurred_ = false;
   bool was_repairing_ = false;
 
-  SizeWatch sizes_;
-  BurstWatch bursts_;
+  MtuBlackHoleDetector sizes_;
+  BurstLossDetector bursts_;
   StrandMoves strands_;
   LagDetector lag_;
   std::unique_ptr<StrandDelays> delays_;  // While it uses several ports.

@@ -37,7 +37,7 @@ struct KeptDatagram {
   Strand port{};  // That it last left from.
   bool starts_block = false;
   bool was_repaired_in_a_crowd = false;  // The last time.
-  std::uint8_t witnesses = 0;            // For a burst of this many datagrams, if any; see BurstWatch.
+  std::uint8_t witnesses = 0;            // For a burst of this many datagrams, if any; see BurstLossDetector.
 };
 
 class SendBuffer {

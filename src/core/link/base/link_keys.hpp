@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/base/invariant.hpp"
-#include "core/link/base/link_figures.hpp"
+#include "core/link/base/link_stats.hpp"
 #include "core/wire/datagram.hpp"
 #include "core/wire/link_session.hpp"
 

@@ -32,7 +32,7 @@ bool LinkHealth::weigh(const HealthEvidence& evidence) {
   while_heard_ = step_by_loss(evidence);
   const Step step = evidence.liveness == Liveness::kAlive ? while_heard_ : step_by_silence(evidence);
 
-  LinkVerdict next = verdict_;
+  LaneStatus next = verdict_;
   next.health = step.health;
   next.reason = step.reason;
   next.liveness = liveness_of(step.health);

@@ -6,7 +6,7 @@
 //   any of those three --no answer--> silent --no answer--> dead;  an answer ends either
 #pragma once
 
-#include "core/link/base/link_verdict.hpp"
+#include "core/link/base/lane_status.hpp"
 
 namespace plantain {
 
@@ -24,11 +24,11 @@ struct HealthEvidence {
 class LinkHealth {
  public:
   // `start` names the port, the session and the worker.
-  explicit LinkHealth(const LinkVerdict& start) : verdict_(start) {}
+  explicit LinkHealth(const LaneStatus& start) : verdict_(start) {}
 
   // Returns whether the verdict has changed.
   bool weigh(const HealthEvidence& evidence);
-  const LinkVerdict& verdict() const { return verdict_; }
+  const LaneStatus& verdict() const { return verdict_; }
 
  private:
   struct Step {
@@ -39,7 +39,7 @@ class LinkHealth {
   Step step_by_loss(const HealthEvidence& evidence) const;
   Step step_by_silence(const HealthEvidence& evidence) const;
 
-  LinkVerdict verdict_;
+  LaneStatus verdict_;
   Step while_heard_{Health::kSound, HealthReason::kAnswered};  // A silence interrupts this, and no more.
 };
 

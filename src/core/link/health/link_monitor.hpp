@@ -3,11 +3,11 @@
 #pragma once
 
 #include "core/link/arq/outbound_stream.hpp"
-#include "core/link/arq/reordering_watch.hpp"
-#include "core/link/health/class_watch.hpp"
+#include "core/link/arq/reordering_window.hpp"
+#include "core/link/health/class_loss_detector.hpp"
 #include "core/link/health/link_health.hpp"
 #include "core/link/health/loss_meter.hpp"
-#include "core/link/health/silence_watch.hpp"
+#include "core/link/health/silence_detector.hpp"
 #include "core/link/rate/link_rates.hpp"
 
 namespace plantain {
@@ -48,15 +48,16 @@ class LinkMonitor {
   Instant next_change(Instant now) const;
   bool is_quiet(Instant now) const { return now >= silence.quiet_at(); }
   bool has_overloaded_end(Instant now) const { return now < overloaded_until_; }
-  // From when a silence is worth an inquiry (rule L11). kNever while load, loss or lateness would explain it.
+  // From when a silence is worth an indirect probe (rule L11). kNever while load, loss or lateness would
+  // explain it.
   Instant in_question_at(Instant now) const;
   Duration longest_round_trip() const { return silence.round_trip() + 4 * rate->jitter(); }
   Instant last_answer() const { return last_answer_; }
   // How long after it was sent a datagram that others have overtaken counts as lost.
   Duration loss_wait() const;
 
-  SilenceWatch silence;
-  ReorderingWatch reordering;
+  SilenceDetector silence;
+  ReorderingWindow reordering;
   SharedRates rate;
 
  private:
@@ -76,7 +77,7 @@ class LinkMonitor {
   Instant last_gap_ = Instant::min();  // In the neighbour's data.
   Instant neighbor_stalled_ = Instant::min();
   std::array<std::uint32_t, kTrafficClasses> dropped_there_{};
-  ClassWatch classes_;
+  ClassLossDetector classes_;
   Instant overloaded_until_{};
   bool is_proven_ = false;
   Instant last_answer_{};

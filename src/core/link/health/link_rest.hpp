@@ -1,5 +1,5 @@
-// Whether a worker may leave an idle link to the control thread's pulses, and sleep (rule F14). PulseWatch is
-// the other half: the two speak through LinkSession::Shared.
+// Whether a worker may leave an idle link to the control thread's pulses, and sleep (rule F14).
+// IdleLinkMonitor is the other half: the two speak through LinkSession::Shared.
 #pragma once
 
 #include <utility>

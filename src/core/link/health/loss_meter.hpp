@@ -5,8 +5,8 @@
 #include <array>
 #include <cstdint>
 
+#include "core/link/base/lane_status.hpp"
 #include "core/link/base/link_constants.hpp"
-#include "core/link/base/link_verdict.hpp"
 #include "core/link/base/shared_part.hpp"
 #include "core/link/health/sudden_loss.hpp"
 

@@ -65,7 +65,7 @@ void Grantee::hear(std::uint64_t grant, Instant now) {
   ends_ = grant > 0 ? now + kSheddingLasts : now;
 }
 
-bool Grantee::admits(Minorities::Kind kind, unsigned hops, std::size_t bytes, Instant now) {
+bool Grantee::admits(ProtectedTraffic::Kind kind, unsigned hops, std::size_t bytes, Instant now) {
   // The neighbour pays for each message, so it must get runs of packets and not an even trickle.
   constexpr Duration kInstalment = 20ms;
   if (now >= credited_) {
@@ -75,9 +75,9 @@ bool Grantee::admits(Minorities::Kind kind, unsigned hops, std::size_t bytes, In
     balance_ = std::min(balance_ + credit, std::max(rate_ * kGrantedBurstSeconds, credit));
   }
   const double most_debt = rate_ * kDebtForEachHop * std::min<double>(hops, kMostHopsCounted);
-  if (balance_ <= -most_debt && !minorities_.include(kind)) return false;
+  if (balance_ <= -most_debt && !protected_traffic_.include(kind)) return false;
   balance_ -= static_cast<double>(bytes);
-  minorities_.note_passed(kind, bytes);
+  protected_traffic_.note_passed(kind, bytes);
   return true;
 }
 

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "core/link/base/link_constants.hpp"
-#include "core/link/queue/minorities.hpp"
+#include "core/link/queue/protected_traffic.hpp"
 
 namespace plantain {
 
@@ -48,14 +48,14 @@ class Grantee {
   void hear(std::uint64_t grant, Instant now);
   bool is_limited(Instant now) const { return now < ends_; }
   // While it is limited. Packets on which least has been spent are refused first.
-  bool admits(Minorities::Kind kind, unsigned hops, std::size_t bytes, Instant now);
+  bool admits(ProtectedTraffic::Kind kind, unsigned hops, std::size_t bytes, Instant now);
 
  private:
   Instant ends_{};
   double rate_ = 0;
   double balance_ = 0;  // In bytes.
   Instant credited_{};
-  Minorities minorities_;
+  ProtectedTraffic protected_traffic_;
 };
 
 }  // namespace plantain

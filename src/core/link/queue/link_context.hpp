@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "core/link/arq/outbound_stream.hpp"
-#include "core/link/base/link_figures.hpp"
+#include "core/link/base/lane_status.hpp"
+#include "core/link/base/link_stats.hpp"
 #include "core/link/base/link_terms.hpp"
-#include "core/link/base/link_verdict.hpp"
 
 namespace plantain {
 
@@ -34,7 +34,7 @@ class LinkShell {
     send(link, datagrams, segment_size, tos);
   }
   // For the control plane, which must hear of it at once.
-  virtual void judge(const LinkVerdict& verdict) = 0;
+  virtual void judge(const LaneStatus& verdict) = 0;
   // An authentic report for the worker that owns its lane. It came by another way, or the kernel joined it to
   // one for this worker.
   virtual void pass_on(ByteView /*report*/, bool /*is_detoured*/) {}
@@ -60,10 +60,10 @@ struct SendingLane {
 struct DetouredReport {
   RouterId neighbor{};
   Bytes datagram;
-  PortNumber link{};             // kNone if the neighbour reads only what comes by default routes.
-  bool needs_way_round = false;  // Default routes would not do, since they may still lead into the link.
+  PortNumber link{};                  // kNone if the neighbour reads only what comes by default routes.
+  bool needs_alternate_path = false;  // Default routes would not do, since they may still lead into the link.
   bool takes_several_ways = false;
-  std::uint64_t inquiry = 0;  // The stamp of the one that it holds.
+  std::uint64_t indirect_probe = 0;  // The stamp of the one that it holds.
 };
 
 struct LinkContext {

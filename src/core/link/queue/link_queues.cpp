@@ -53,7 +53,7 @@ void LinkQueues::review(double rate, std::uint64_t repairs_so_far) {
   size_datagrams(rate);
   for_each([](ClassQueue& queue) {
     if (queue.is_guarded) return;
-    queue.light_flows.forget();
+    queue.sparse_flows.forget();
     if (!queue.spares_small_flows) queue.large_flows.forget();
     queue.light_share = {};
   });

@@ -6,10 +6,10 @@
 #include <memory>
 #include <optional>
 
-#include "core/link/queue/light_flows.hpp"
 #include "core/link/queue/link_backlog.hpp"
 #include "core/link/queue/link_context.hpp"
 #include "core/link/queue/pie.hpp"
+#include "core/link/queue/sparse_flows.hpp"
 #include "core/link/rate/link_rates.hpp"
 #include "core/link/rate/pacer.hpp"
 #include "core/link/rate/report_budget.hpp"
@@ -24,14 +24,14 @@ struct ClassQueue {
   Pacer own_line;  // For a class that the underlay limits apart.
   double own_pace = kUnpaced;
   bool is_guarded = false;   // A packet must be judged before it joins.
-  bool is_overfull = false;  // It takes only light flows' packets,
+  bool is_overfull = false;  // It takes only sparse flows' packets,
   bool is_closed = false;    // or none.
   std::uint64_t bytes_refused = 0;
   double refused_lately = 0;        // Of those, in about the last kRefusalSpan.
   Pie pie;                          // Of this class in all workers,
   std::size_t bytes_elsewhere = 0;  // so it counts the others' queues too.
-  LightFlows light_flows;           // While it is guarded.
-  LightShare light_share;
+  SparseFlows sparse_flows;         // While it is guarded.
+  SparseShare light_share;
   bool spares_small_flows = false;  // Its strands lose, though the link answers.
   LargeFlows large_flows;           // While it does.
   Turn poll_turn;

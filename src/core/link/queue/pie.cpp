@@ -65,7 +65,7 @@ void Pie::update(std::size_t queued_bytes, double rate, Instant now) {
 
 // Unlike the RFC: once prices or routes have taken the excess away, what is left of the queue costs no
 // packet.
-QueueVerdict Pie::judge(std::size_t queued_bytes, bool is_ecn_capable, bool is_of_light_flow) {
+QueueVerdict Pie::judge(std::size_t queued_bytes, bool is_ecn_capable, bool is_of_sparse_flow) {
   const auto bytes = static_cast<double>(queued_bytes);
   QueueVerdict verdict = draw(bytes, is_ecn_capable);
   if (verdict == QueueVerdict::kDrop && drains_unaided() && bytes <= kLimitInTargets * target_bytes_)
@@ -73,10 +73,10 @@ QueueVerdict Pie::judge(std::size_t queued_bytes, bool is_ecn_capable, bool is_o
   // A flood heeds no drop, so none is owed. TCP that starts sends twice what fits.
   const bool is_flood = lately_.dropped > kDroppedOfAFlood * lately_.judged;
   if (is_short(bytes) || is_flood) drops_owed_ = 0;
-  if (is_of_light_flow && verdict == QueueVerdict::kDrop) {
+  if (is_of_sparse_flow && verdict == QueueVerdict::kDrop) {
     drops_owed_ += drops_owed_ < std::min(kMostOwed, target_bytes_ / 2 / kUsualDatagram) ? 1 : 0;
     verdict = QueueVerdict::kQueue;
-  } else if (!is_of_light_flow && verdict == QueueVerdict::kQueue && drops_owed_ > 0 && !drains_unaided()) {
+  } else if (!is_of_sparse_flow && verdict == QueueVerdict::kQueue && drops_owed_ > 0 && !drains_unaided()) {
     --drops_owed_;
     verdict = is_ecn_capable ? QueueVerdict::kMark : QueueVerdict::kDrop;
   }

@@ -20,8 +20,8 @@ class Pie {
   // `rate` is the queue's, or infinite while the link has room (see LinkBacklog).
   void update(std::size_t queued_bytes, double rate, Instant now);
   bool is_active() const { return probability_ > 0; }
-  // While it is active. A flow counts as light only while such flows fit (LightShare).
-  QueueVerdict judge(std::size_t queued_bytes, bool is_ecn_capable, bool is_of_light_flow = false);
+  // While it is active. A flow counts as sparse only while such flows fit (SparseShare).
+  QueueVerdict judge(std::size_t queued_bytes, bool is_ecn_capable, bool is_of_sparse_flow = false);
 
  private:
   QueueVerdict draw(double queued_bytes, bool is_ecn_capable);
