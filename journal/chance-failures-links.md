@@ -60,3 +60,15 @@ That the link is never avoided is still judged after 8 MB. Judged after 20, it f
 ## Pairs' notes
 
 A 0.10.0 router in transit counts them as packets, so a test that reads its ports could find one too many. Such tests now keep the busiest ports, up to the packets sent. That can hide a stray packet only if a note took the right port at the same moment. An independent model-run check, by reading, approved it.
+
+## Tests changed since 0.10.0
+
+Every test of links, load and routing that 0.10.0 had was compared with today's by name and body: 46 differ, and 41 are gone under that name. Helpers outside the tests' bodies were compared only for their constants.
+
+| Tests | Finding |
+| --- | --- |
+| Those that differ | Renames, other paths, 0.10.0 in place of 0.8.0, or stricter. The exceptions are the policer's above, and `StillSettlesLateAmongSeveralShrunkenLinks`, which now searches 1,000 seeds for its known fault, not 200. |
+| Six of routes and loss | Each has a stricter successor; five were expected failures. `NeverCostsOutAShrunkenLinkThatAPairNeeds` plays 100 seeds, where its forerunner searched up to 563. |
+| Seven renamed | The same subject under the new names |
+| 28 of deleted mechanisms and of releases before 0.10.0 | Nothing to restore them against |
+| `TwoPercentLossIsCostedOutUntilItEnds`, among the control plane's | **Not as strict.** A loss of 2% is still shown within 2 s, but by design no longer moves a route, so the old test cannot pass. |
