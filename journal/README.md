@@ -461,6 +461,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [Gates on failure rates, and a quicker way to work](failure-rate-gates.md)
 - [What the fault scenarios found on real processes](fault-scenarios.md)
 - [An independent check of the promises](independent-check.md)
+- [The last check of 0.11.0: old faults, upgrades and users' files](last-check-scripts.md)
 - [A campaign on one link](link-campaign.md)
 - [Making the manual readable](the-manual.md)
 - [Checking that no loss lasts beside room](no-loss-beside-room.md)
