@@ -23,7 +23,7 @@ At first 270 held, 25 failed and 16 could not run. The scripts for borders took 
 
 | Subject | 0.11.0 | 0.10.0 | |
 | --- | --- | --- | --- |
-| A sudden queue of 2 s takes a link down | 2 of 2 networks | 0 of 2 | **Worse.** K36, the price of withdrawing a silent link within 1.6 s |
+| A sudden queue of 2 s takes a link down | 2 of 2 networks | 0 of 2 | **Worse.** K36, probably the price of withdrawing a silent link within 1.6 s |
 | A full link with 3% loss stays `up` | 8 of 8 | 1 of 8 | **Worse.** K41, and slight loss is no longer advertised |
 | Three ways at 96%, lost after 2 s | 2.6% | 0.2% | **Worse** in this one run. K21 |
 | A small excess on 1 Mbit/s | 1 of 8, 1.5% lost | 3 of 8, 0.2% | K21 |
@@ -32,7 +32,7 @@ At first 270 held, 25 failed and 16 could not run. The scripts for borders took 
 | A restart behind a long, lossy link takes over 2 s | 2 of 40 | 1 of 40 | K58 |
 | Twelve routers on one core, lost of 2,800 after an overload | 97 | 585 | K18; the core was too slow for its steady load |
 | 588 overlapping changes in 40 s, lost of 320,000 | 127 | 118 | A documented limit |
-| Dense stalls, packets reordered | 1 | 2 | |
+| Dense stalls, packets reordered | 1 | 2 | No worse |
 | A slow, long link; a policer's bucket; last resorts; a stalling sender; tightly packed large flows | They failed | Not run | K33, K42, K52, K19, K25 |
 
 Sixteen saved schedules were replayed. The one that broke promise 2 on 0.10.0 holds, three break recovery on both releases, and twelve hold on both.
