@@ -1,6 +1,7 @@
 // Finds out why one worker's link has gone quiet (rule L11). Silence alone may be a neighbour that is late,
 // so timers must be long. This asks the neighbour by an alternate path. It answers over the link and then by
-// a way round, so an indirect reply that comes alone proves that the neighbour runs and the link does not.
+// an alternate path, so an indirect reply that comes alone proves that the neighbour runs and the link does
+// not.
 //
 // It only decides: DataLink sends, and the control plane chooses whether to believe a finding.
 #pragma once
