@@ -104,6 +104,7 @@ Older entries and the patches in `experiments/` use names that have since change
 - [Duplicates made a link's loss read as none](bug-duplicates-hide-loss.md)
 - [Earlier failures lengthened the hold for a first relapse](bug-failures-lengthen-a-relapse.md)
 - [A delay or a blip was taken for a full link](bug-false-rates.md)
+- [A first jumbo datagram silenced a slow link](bug-first-jumbo-silences-slow-link.md)
 - [Flooding got a full, slow link graded lossy](bug-flooding-gets-a-full-link-graded.md)
 - [A queue that filled both ways was taken for a wavering delay](bug-full-queue-taken-for-wavering.md)
 - [One spell of loss kept a link out for 30 s](bug-grade-flaps-into-long-hold.md)

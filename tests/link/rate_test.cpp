@@ -511,6 +511,20 @@ TEST(Rate, TheBacklogOfAMendedLinkDoesNotOverflowAShortQueueAgainAndAgain) {
   }
 }
 
+// One would keep the answers to the far end waiting for 24 ms.
+TEST(Rate, AFirstBurstDoesNotSilenceASlowJumboLink) {
+  TwoEnds pair(1, {1, 1}, kCapabilities, 8972);
+  pair.set_both({.mbps = 3, .queue = 100ms});
+  pair.run_for(1s);
+  pair.ends[0].paused_until = pair.now + 100us;
+  for (int packet = 0; packet < 14; ++packet) pair.send(1400);
+  for (int packet = 0; packet < 100; ++packet) {
+    pair.send(100, 0, 1);
+    pair.run_for(1ms);
+  }
+  EXPECT_FALSE(pair.was_ever_costed_out());
+}
+
 TEST(Rate, ASlowLinkSendsNoJumboDatagrams) {
   TwoEnds pair(1, {1, 1}, kCapabilities, 8972);
   pair.set_both({.mbps = 2, .queue = 20ms});

@@ -820,8 +820,7 @@ void DataLink::review() {
   next_review_ = next_turn(kReviewInterval);
   ++reviews_;
   monitor_.review(own_lane_.count, now);
-  queues_.review(monitor_.silence.is_strained(now) ? budget_.rate() : kUnpaced,
-                 stats_.events(LinkEvent::kRepairs));
+  queues_.review(budget_.rate(), monitor_.silence.is_strained(now), stats_.events(LinkEvent::kRepairs));
   const double learnt_rate = monitor_.rate->rate();
   if (learnt_rate > 0 || monitor_.rate->pace() != kUnpaced) rest_.note_busy(*session_->shared, now);
   budget_.review(monitor_.rate->pace(), learnt_rate > 0, now);

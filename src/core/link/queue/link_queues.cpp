@@ -37,6 +37,7 @@ ClassQueue& LinkQueues::make(TrafficClass traffic_class) {
   queue.reset(new ClassQueue{{datagram_size_, block_bytes, context_.returned, port_, strands_},
                              traffic_class,
                              Pacer(shared_->class_free_at[raw(traffic_class)])});
+  queue->stream.bundler().limit_size(largest_datagram());
   return *queue;
 }
 
@@ -49,8 +50,9 @@ void LinkQueues::limit_datagram_size(std::size_t size) {
   size_datagrams(kUnpaced);
 }
 
-void LinkQueues::review(double rate, std::uint64_t repairs_so_far) {
-  size_datagrams(rate);
+void LinkQueues::review(double rate, bool is_strained, std::uint64_t repairs_so_far) {
+  best_rate_ = std::max(best_rate_, rate);
+  size_datagrams(is_strained ? rate : kUnpaced);
   for_each([](ClassQueue& queue) {
     if (queue.is_guarded) return;
     queue.sparse_flows.forget();
@@ -60,12 +62,17 @@ void LinkQueues::review(double rate, std::uint64_t repairs_so_far) {
   line_.review(std::exchange(repairs_, repairs_so_far) != repairs_so_far);
 }
 
-// A jumbo datagram would hold a slow link for longer than a queue should, and be too coarse a measure of it.
 void LinkQueues::size_datagrams(double rate) {
   known_rate_ = std::min({rate, capacity_, rates_->pace()});
-  const double in_a_millisecond = known_rate_ * (1ms / 1.0s);
-  const double size = std::min<double>(std::max<double>(in_a_millisecond, kUsualDatagram), datagram_size_);
-  for_each([&](ClassQueue& queue) { queue.stream.bundler().limit_size(static_cast<std::size_t>(size)); });
+  for_each([&](ClassQueue& queue) { queue.stream.bundler().limit_size(largest_datagram()); });
+}
+
+// A jumbo datagram would hold a slow link for longer than a queue should, and be too coarse a measure of it.
+// Any link may be that slow until it has shown more, and the answers that wait behind one seem a silence.
+std::size_t LinkQueues::largest_datagram() const {
+  const double size =
+      std::min<double>(known_rate_ * (1ms / 1.0s), kUsualDatagram * best_rate_ / kSlowestLink);
+  return static_cast<std::size_t>(std::min<double>(std::max<double>(size, kUsualDatagram), datagram_size_));
 }
 
 // The next router passes on nothing of a frame until it has all, so one must cross quickly, and seldom wait

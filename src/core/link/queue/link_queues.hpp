@@ -50,8 +50,8 @@ class LinkQueues {
   Instant last_sent() const { return last_sent_; }
   bool is_neighbor_late() const { return between_sendings_ > 0ns; }
   void limit_datagram_size(std::size_t size);
-  // Once every kReviewInterval. `rate` is the most that the link is taken to carry, whatever its pace.
-  void review(double rate, std::uint64_t repairs_so_far);
+  // Once every kReviewInterval. The link carries `rate`, and if it is strained is taken to carry no more.
+  void review(double rate, bool is_strained, std::uint64_t repairs_so_far);
   // Whether it has a backlog behind the stated capacity, and not behind a pace that may be wrong.
   bool waits_for_capacity();
   std::size_t datagram_size() const { return datagram_size_; }
@@ -85,6 +85,7 @@ class LinkQueues {
   double own_allowance(const ClassQueue& queue) const;
   Instant next_own_turn();
   void size_datagrams(double rate);
+  std::size_t largest_datagram() const;
   bool must_yield(ClassQueue& queue) const;
   ClassQueue* next_in_turn(bool closed_only);
   LinkBacklog::Total share_backlog(double rate);
@@ -103,6 +104,7 @@ class LinkQueues {
   bool is_in_backlog_ = false;  // It knows of something that waits here.
   Duration between_sendings_{};
   Instant last_sent_{};
+  double best_rate_ = 0;
 
   double capacity_ = kUnpaced;
   double known_rate_ = kUnpaced;  // At the last review.
