@@ -34,7 +34,7 @@ An independent model-run check read the change and approved it, with the doubt t
 
 ## Deadlines of a second or two
 
-The frozen box's test gives `plantain-watch` 2 s for what takes it 0.7. It failed once in CI, which kept no logs, in a run where two other tests got a fraction of their usual throughput. It passed 400 runs here with 20 workers, and no race was found in the watcher. A stall of the host is one possible cause. Another is that the set-up awaited the IGP's routes to loopbacks only, and an earlier run had once found none to a customer. It now awaits those too. Neither cause is shown.
+The frozen box's test gives `plantain-watch` 2 s for what takes it 0.7. It failed once in CI, which kept no logs, in a run where two other tests got a fraction of their usual throughput. It passed 400 runs here with 20 workers, and no race was found in the watcher. A stall of the host is one possible cause. Another is that the set-up awaited the IGP's routes to loopbacks only, and an earlier run had once found none to a customer. It now awaits those too, though they were late in none of 600 runs. Neither cause is shown.
 
 One guess was Linux's lock on routes, which all namespaces share. A probe did wait up to 2.8 s for it. But the long waits came as a run of pytest ended and freed hundreds of namespaces at once, which in CI happens only between stages.
 
