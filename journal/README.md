@@ -486,6 +486,7 @@ Older entries and the patches in `experiments/` use names that have since change
 - [A judge as strict as the promises](strict-judge.md)
 - [The checker rebuilds each router's view from what it stored](views-in-traces.md)
 - [Tests of boxes and borders that failed by chance](chance-failures-igp.md)
+- [Tests of the edge, operations and the process that failed by chance](chance-failures-edge.md)
 - [Tests of links and routing that failed by chance](chance-failures-links.md)
 - [The test of a burst of loss counted too few repairs](bug-burst-of-loss-test.md)
 - [The checker priced a drained router's drained link as one drain](bug-checker-counts-one-drain-for-two.md)

@@ -69,5 +69,27 @@ On a 32-core AMD EPYC, three runs of each in turn, with 16 free questions a roun
 | Corvel's 420 routers at 0.1 Mpps, cores | 13.4 (13.0-13.5) | 13.9 (13.1-14.1) |
 
 In memory the ingress pays 3 to 5 ns, of a real router's 550. Yet the real ingress read 17% lower, and in nine more runs of each 10% lower: 1.45 (1.15-1.75) against 1.61 (1.28-1.87). One run of each failed the benchmark's own check while the host was starved.
-The ranges overlap, but both series lean the same way, so **the aim of 2% is not shown, and may be missed** at a real ingress. It has not been profiled.
+The ranges overlap, but both series lean the same way, so we feared that a real ingress missed the aim of 2%.
 Corvel's thin traffic is the notes' worst case, and after that run the free questions were halved to 8.
+
+### Two routers on one core
+
+The host's speed varies twofold within a minute, and the machine has no counters of cycles, so runs in turn cannot show 2%. `bench/forward/side_by_side.py` runs both builds at once, with the routers under test on the same core. The other build is the same source with the counting taken out.
+
+| IMIX, on an Intel Xeon | Runs | More CPU time a packet | Range |
+| --- | --- | --- | --- |
+| Ingress | 4 | 0.2% | -0.2 to 0.7 |
+| Egress | 30 | 2.6% | -1.9 to 8.2 |
+| Egress, one build against itself | 8 | -0.7% | -4.3 to 1.7 |
+
+Meanwhile the ingress's own rate went from 1.6 to 2.9 Mpps. So the 10% was noise, and the cost is at the egress. `perf` puts it lower: the function that counts went from 3.2 to 4.6% of the worker's samples, by about 45 instructions.
+Three more runs were refused by the benchmark's own check, when a stall made a link suspect. The later ones have patient timers.
+
+## An independent model-run check
+
+| Tried | Result |
+| --- | --- |
+| Eight TCP streams between TUN devices, a third in large frames, over a 0.10.0 router and a new one, through four cuts and a crash | `sent` and `lost` equalled Linux's count of segments less a capture's: 395,276 and 1,472 with one worker, 394,467 and 645 with three. |
+| 40 egresses with five packets a second each, behind a 0.10.0 hub | `show pairs` took up to 2 s, and was at most 9.1 s behind. |
+| The egress upgraded, rolled back and upgraded under traffic | `sent` was exact, and `lost` null. It stays null until the old release's share is under 1%. |
+| The map, served from a 0.10.0 router | **It showed no paths,** since its question about pairs failed. Mended, with a test. |

@@ -13,7 +13,10 @@ A frame is cut only if the next sample falls inside it. Gaps are drawn evenly fr
 
 A packet that is taken back from a failed link is counted out twice, and so may be sampled twice. The second has no input interface, so that the inputs still add up.
 
-With one in 1, sfcapd's packets and bytes for each port equal the counters exactly. The cost while it is on has not been measured. Counter samples were left out, since the metrics have them.
+With one in 1, sfcapd's packets and bytes for each port equal the counters exactly. Counter samples were left out, since the metrics have them.
+An independent model-run check agreed at a full link between two routers of 0.10.0: 334 packets out and 2,661 discarded, by the samples and by the counters.
+
+With one in 1,000, a transit router took 2.2% more CPU time a packet (standard error 0.1, four runs, [side by side](pair-loss-and-delay.md#two-routers-on-one-core)). Every packet made a call only to be counted. With the count inline it takes 1.7% (0.1, six runs).
 
 ## The digest
 
