@@ -243,6 +243,7 @@ TEST_F(Recovery, ExcusesAPacketWhoseStampedPathTheNextEventBrokeAheadOfIt) {
 
 TEST_F(Recovery, ExcusesADivertedPacketWhoseOnlyWayOnTheNextEventBroke) {
   scenario.topology = topology_of("ab ac bd9 cd be9 ed9");
+  scenario.modes.push_back(Mode::kLegacy);
   between(3950ms, 4s, {.route = "ab", .drop = PacketDrop::kTrail, .held = 100ms});
   add_event(4s, EventKind::kLinkDown, "bd");
   EXPECT_EQ(violations(), 0);
