@@ -246,6 +246,17 @@ TEST_F(Pairs, AnEgressThatCountsNothingIsNotAskedUntilItIsUpgraded) {
   EXPECT_EQ(figures().latest.delivered, figures().latest.sent());
 }
 
+// It would log each question as nonsense.
+TEST_F(Pairs, AnEgressThatIsRolledBackIsNotAskedAgain) {
+  is_note_lost = [] { return true; };
+  while (notes == 0) pass(kLink, 1);
+  egress_counts = false;
+  pass(10s, 1);
+  pass(5s);
+  EXPECT_EQ(notes, 1);
+  EXPECT_EQ(figures().total.unknown, offered[0]);
+}
+
 TEST_F(Pairs, AFrameCountsAsItsSegmentsWhereverItIsCut) {
   Flow flow = flow_between(1, 3);
   flow.protocol = IPPROTO_TCP;

@@ -80,6 +80,7 @@ std::vector<AddressedNote> PairMeter::tick(Instant now, Duration time_of_day) {
   const std::size_t most = notes.size() + kMostQuestionsInATick;
   for (Pair* pair : closed_) {
     if (ticks_ < pair->ask_at || !pair->ledger.is_closed() || !reaches(*routes_, pair->peer.id)) continue;
+    if (!counts_pairs_(pair->peer.id)) continue;  // It was rolled back. The next round writes the block off.
     if (notes.size() == most) break;
     pair->ask_at = ticks_ + (++pair->questions < kQuickQuestions ? kWaitForAnswer : kRound);
     notes.emplace_back(pair->peer.id, encode_pair_note(pair->ledger.question()));
