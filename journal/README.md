@@ -3,6 +3,20 @@
 One entry for each design decision or traced fault: the problem, the options with their numbers, and what failed. Entries describe the code of their day.
 Under each subject, decisions come first and then faults (`bug-…`).
 
+Older entries and the patches in `experiments/` use names that have since changed. Files followed their classes, and [the glossary](../docs/reference/glossary.md) has the words.
+
+| Then | Now |
+| --- | --- |
+| `Database`, `OrderedViews`, `DoubtList` | `Lsdb`, `OrderedFib`, `UnconfirmedFailures` |
+| `Absentees`, `Newcomers`, `Whereabouts` | `ExpectedRouters`, `InitialSync`, `PeerEndpoint` |
+| `Minorities`, `LightFlows` | `ProtectedTraffic`, `SparseFlows` |
+| `LinkStanding`, `LinkVerdict`, `WayRound` | `FlapDamping`, `LaneStatus`, `AlternatePath` |
+| `Witness`, `Inquiry`, `Testimony` | `IndirectProber`, `IndirectProbe`, `IndirectReply` |
+| `Sentinel`, `…Figures` | `Supervisor`, `…Stats` |
+| `ShrinkWatch`, `SizeWatch`, `ReorderingWatch` | `DegradationDetector`, `MtuBlackHoleDetector`, `ReorderingWindow` |
+| `PulseWatch`, `AlarmWatch`, `StartWatch`, `StopWatch` | `IdleLinkMonitor`, `FalseAlarmMonitor`, `StartupMonitor`, `ShutdownMonitor` |
+| Any other `…Watch` | The same subject, as a `…Detector`, `…Monitor`, `…Checker` or `…Validator` |
+
 ## Paths and balancing
 
 - [Any ends](any-ends.md)
@@ -151,6 +165,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 
 - [A router's death as one piece of news](accusations.md)
 - [Asking the control thread of a silent neighbour](echoes.md)
+- [A worker that is back from a stall answers at once](overdue-answers.md)
 - [One stage of failure detection, or two](failure-detection.md)
 - [What a false alarm costs](false-alarms.md)
 - [Two false alarms, 1.4 to 1.8 s apart, can strand a packet](bug-two-false-alarms-strand-a-packet.md)
@@ -462,6 +477,7 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [Gates on failure rates, and a quicker way to work](failure-rate-gates.md)
 - [What the fault scenarios found on real processes](fault-scenarios.md)
 - [An independent check of the promises](independent-check.md)
+- [The last check of 0.11.0: old faults, upgrades and users' files](last-check-scripts.md)
 - [A campaign on one link](link-campaign.md)
 - [Making the manual readable](the-manual.md)
 - [Checking that no loss lasts beside room](no-loss-beside-room.md)
@@ -469,6 +485,8 @@ Under each subject, decisions come first and then faults (`bug-…`).
 - [Comparing what routers keep with what they would build afresh](same-as-fresh.md)
 - [A judge as strict as the promises](strict-judge.md)
 - [The checker rebuilds each router's view from what it stored](views-in-traces.md)
+- [Tests of boxes and borders that failed by chance](chance-failures-igp.md)
+- [Tests of links and routing that failed by chance](chance-failures-links.md)
 - [The test of a burst of loss counted too few repairs](bug-burst-of-loss-test.md)
 - [The checker priced a drained router's drained link as one drain](bug-checker-counts-one-drain-for-two.md)
 - [The checker said FAILED of runs that held](bug-checker-fails-sound-runs.md)

@@ -59,12 +59,14 @@ void DataPlane::set_sampler(const std::shared_ptr<PacketSampler>& sampler) {
 }
 
 void DataPlane::check_link(PortNumber port) {
+  const Instant now = Instant::clock::now();
+  for (WorkerThread& thread : parts_->threads) thread.lateness().expect_round(now);
   for (auto& tasks : parts_->mail.tasks)
     tasks.put([port](Forwarder& forwarder) { forwarder.check_link(port); });
 }
 
 int DataPlane::verdict_descriptor() const { return parts_->mail.verdicts.descriptor(); }
-std::vector<LinkVerdict> DataPlane::take_verdicts() { return parts_->mail.verdicts.take_all(); }
+std::vector<LaneStatus> DataPlane::take_verdicts() { return parts_->mail.verdicts.take_all(); }
 
 Duration DataPlane::recent_lateness() const {
   Duration worst{};
@@ -88,9 +90,9 @@ DataPlaneCounters DataPlane::counters() const {
   return total;
 }
 
-LinkFigures DataPlane::link_figures(PortNumber port) const {
-  LinkFigures total;
-  for (WorkerThread& thread : parts_->threads) thread.worker().add_link_figures_to(total, port);
+LinkStats DataPlane::link_stats(PortNumber port) const {
+  LinkStats total;
+  for (WorkerThread& thread : parts_->threads) thread.worker().add_link_stats_to(total, port);
   return total;
 }
 
