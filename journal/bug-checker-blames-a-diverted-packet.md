@@ -10,3 +10,4 @@ The promise excuses a packet that the next change catches. But the checker looke
 **Fix.** For a packet that was dropped for its trail, it also looks on the shortest way on that uses none of the links already taken. The saved run now holds.
 
 **Test.** `Recovery.ExcusesADivertedPacketWhoseOnlyWayOnTheNextEventBroke`, which failed before. An event on any other link still excuses nothing.
+An independent model-run check read the change and found it sound.

@@ -5,3 +5,4 @@ The page rightly listed both paths, and `test_clicking_two_routers_picks_their_p
 
 **Fix.** The two tests that demand exact lists read the page of the same scenario in the simulator, with their assertions unchanged.
 A new test demands that the real routers' page lists both paths of the upgraded pair.
+An independent model-run check read the change. It is as strict about the page, but the real run no longer shows that there is no third path.

@@ -38,3 +38,8 @@ The run with the trail rule is judged in full, as before.
 With spinners that took all four cores for up to 120 ms, 8% of the time, two of six networks broke recovery, each by one packet. Both were sent 151 to 155 ms before an event,
 and the capture shows both still crossing links after it. The checker allowed 150 ms from sending, while the promise excuses whatever the next change catches on its way.
 The 150 ms now count from the packet's last sighting within its first second. So a packet is excused only on the capture's word that it was still under way.
+
+## Checked by another
+
+An independent model-run check read the three replacements, and did not run them. It found the first sound but not identical, since that prefix's drops are excused for 0.5 s
+beyond the documented 2.6 s. The second is as strict about the product. The third excuses more than before, as the promise does, and a black hole still fails.
