@@ -11,6 +11,7 @@ Spinners at nice -20 were a weak stall: with Linux's autogroups they delayed a w
 | `test_a_packet_that_returns_by_another_router_is_known_after_a_restart` | The router's | 2 of 40, with stops | 0 of 40 |
 | `test_counts_hold_through_a_crash_and_a_partition_across_old_routers` | The test's | 4 of 72, with stops; 0 of 80 without | 0 of 72 |
 | `test_tcp_keeps_a_share_beside_a_flood` | The test's | Never failed, but took 5 to 40 s of its 60 | 4 to 11 s |
+| `test_packets_arrive_as_through_linux_routers` | The test's | 2 of 105, crowded | 0 of 24 |
 | The data plane's unit tests | The tests' | Never seen; about 0.6% of CI runs by calculation | |
 
 ## A worker that lost its core while it slept
@@ -40,6 +41,10 @@ One wait now asks for both. The exact comparison that follows is unchanged.
 ## TCP beside a flood
 
 Among other busy tests, the ingress and the egress starve as well. `ss` then showed round trips of 0.3 to 1.4 s and timeouts of up to 4.7 s, and Reno at 30 to 100 KB/s, where the test needs 35. It is about one starved router, so it now runs alone on a calm host, with the same load and limit.
+
+## A burst beside Linux's
+
+It pauses the ingress, queues 1,200 packets and wants every one. On crowded cores one run lost a TCP packet to rule P7's signal, and another 352 as stale, as the routers' logs said. Both are a router's proper answer to a lack of CPU, so this test also runs alone on a calm host.
 
 ## Ports in unit tests
 

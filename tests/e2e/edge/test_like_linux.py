@@ -107,6 +107,8 @@ def by_flow(packets):
     return flows
 
 
+@pytest.mark.big  # A router that is short of CPU drops some of a burst on purpose (rules P3 and P7).
+@pytest.mark.usefixtures("calm_host")
 @pytest.mark.parametrize("workers, wrapper", [(1, []), (4, []), (3, WITHOUT_BPF)],
                          ids=["one worker", "four workers", "three without CAP_BPF"])
 def test_packets_arrive_as_through_linux_routers(network, workers, wrapper):
