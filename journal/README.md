@@ -419,6 +419,7 @@ Older entries and the patches in `experiments/` use names that have since change
 - [A link that drops segmented sends without a word](bug-silent-offloads.md)
 - [TCP starved beside a UDP flood](bug-tcp-starves-beside-a-flood.md)
 - [Traffic stays on a starved router](bug-traffic-stays-on-a-starved-router.md)
+- [Leaving a starved hub that cannot say so](starved-hub.md)
 - [A router that stands still drains itself](self-drain.md)
 
 ## Scale and past runs

@@ -1,4 +1,5 @@
 // Rule L20. Router 0 sends 8 Mbit/s to 4, by 1 or else by 2 and 3. Router 5 is behind 4.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/fake_network.hpp"
@@ -76,6 +77,22 @@ TEST_F(StarvedHub, KeepsTheTrafficOfASenderThatIsAsLate) {
   net[0].lateness = net[1].lateness = 800ms;
   percent_arriving = 30;
   EXPECT_FALSE(is_left_within(10s));
+}
+
+TEST_F(StarvedHub, IsStillLeftForAWayThatLosesMore) {
+  net[1].lateness = 800ms;
+  percent_arriving = 60;
+  ASSERT_TRUE(is_left_within(1s));
+  LinkFigures thin;
+  net[2].figures_of = [&, last = net.now()](PortNumber port) mutable {
+    if (port != PortNumber{2}) return LinkFigures{};
+    const auto bytes = static_cast<std::uint64_t>((net.now() - std::exchange(last, net.now())) / 1us);
+    thin.events[LinkEvent::kBytesSent].add(bytes / 5);
+    thin.events[LinkEvent::kBytesRefused].add(bytes - bytes / 5);
+    thin.gauges[LinkGauge::kDeliveredBytes].add(bytes / 5);
+    return thin;
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_back_within(10s)), "is_back_within");
 }
 
 TEST_F(StarvedHub, ThatIsTheOnlyWayIsNotHeldDown) {
