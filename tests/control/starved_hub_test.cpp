@@ -83,9 +83,9 @@ TEST_F(StarvedHub, IsStillLeftForAWayThatLosesMore) {
   net[1].lateness = 800ms;
   percent_arriving = 60;
   ASSERT_TRUE(is_left_within(1s));
-  LinkFigures thin;
-  net[2].figures_of = [&, last = net.now()](PortNumber port) mutable {
-    if (port != PortNumber{2}) return LinkFigures{};
+  LinkStats thin;
+  net[2].stats_of = [&, last = net.now()](PortNumber port) mutable {
+    if (port != PortNumber{2}) return LinkStats{};
     const auto bytes = static_cast<std::uint64_t>((net.now() - std::exchange(last, net.now())) / 1us);
     thin.events[LinkEvent::kBytesSent].add(bytes / 5);
     thin.events[LinkEvent::kBytesRefused].add(bytes - bytes / 5);
