@@ -17,6 +17,7 @@ One machine cannot start 4,200 real routers, and namespaces share one kernel, on
 9. Does the router without echoes hold, once the hubs have room? `mbit=600` in the list of hosts makes `lab place` give the fullest hubs' machines 2 cores of work and not 3.3. The same 160 machines.
 10. Why does traffic stay on a PoP that is starved on purpose, and what moves it? Do 1,260 routers hold on this build, and how far does `x24-simulated.toml` get in 64 GB? One machine of 32 cores, since ours was busy.
 11. With senders leaving a starved hub, do two runs hold on machines that are not starved from the start? In run 9 the hypervisor took half of some machines before any traffic. So we start 210, load each lightly for 6 s, and keep the 160 calmest, with the hubs on the best.
+12. What do `hosts/x3-lighter.toml` and `starved.toml` give on that build? One machine of 32 cores.
 
 ## Every run
 
