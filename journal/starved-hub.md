@@ -24,7 +24,7 @@ Each row is of runs on one virtual machine of 32 cores, of which the hypervisor 
 | That, or its beats have stopped for 350 ms | 4 of 4 | 1.4 to 1.7 |
 | Missing beats count only with no pace and no repairs | 1 of 2 | 1.8, 2.6 |
 | They count only with no repairs and an end short of CPU | 2 of 3 | 1.6 to 2.0 |
-| **That, once a way round is known (L20)** | 2 of 4 | 1.3, 1.9, 2.0, 2.5 |
+| That, once a way round is known | 2 of 4 | 1.3, 1.9, 2.0, 2.5 |
 
 We had guessed that the stated lateness would do. It came as late as the drain, since the same thread sends both.
 The third row was best, but would take a congested link's missing beats for starvation. The fourth still fired in drawn schedules, where no router is starved.

@@ -112,11 +112,6 @@ bool DeliveryLog::keeps_failing(std::size_t span) const {
   });
 }
 
-bool DeliveryLog::is_held_up(std::size_t span) const {
-  return samples_.size() > span &&
-         shortfall(span) > std::max(kLeastTraffic, rate_of(&LinkReading::delivered_bytes, span)) / 2;
-}
-
 double DeliveryLog::best_glance(std::size_t span) const {
   double best = 0;
   for (std::size_t ago = 0; ago + kGlance <= span; ++ago)

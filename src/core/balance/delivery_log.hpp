@@ -58,8 +58,6 @@ class DeliveryLog {
   // Whether it kept falling short by over a tenth of its traffic, while it lost datagrams and neither host
   // was to blame. That includes what repair and a standing queue give up.
   bool keeps_failing(std::size_t span) const;
-  // Whether a third of what it was lately offered has not arrived, whatever the cause, silences included.
-  bool is_held_up(std::size_t span) const;
   // The most that it delivered in any glance. A link that has only stalled catches up in one.
   double best_glance(std::size_t span) const;
   // The most that it delivered in half of the readings in which it had traffic, and in at least so many.

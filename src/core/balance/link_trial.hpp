@@ -30,9 +30,6 @@ class LinkTrial {
   bool may_leave(Instant now) const { return kin_.has_bequest() || was_graded(now); }
   bool was_graded(Instant now) const;
   bool was_harmful() const { return absence_.was_harmful; }  // In its present or last absence.
-  bool may_have_alternate_path(const LinkOnMap& map, Instant now) {
-    return kin_.may_have_alternate_path(map, now);
-  }
   bool may_get_bequest() const { return kin_.may_get_bequest(); }
 
  private:

@@ -31,10 +31,6 @@ constexpr Duration kShowDigestInterval = 1s;
 constexpr Duration kLongDown = 2s;
 // A stopping neighbour's goodbye may be so late (rule R7).
 constexpr Duration kGoodbyeMargin = 100ms;
-// Rule L20. A router states this once an answer has taken over 210 ms, which is longer than any stall.
-constexpr Duration kStarvedLateness = 800ms;
-constexpr Duration kShortestMuteness = 350ms;
-constexpr Duration kLeftAfterStarving = 2s;
 
 }  // namespace
 
@@ -507,20 +503,6 @@ Duration Adjacency::lateness() const {
   return std::min(lateness_of(step), 2 * context_.settings.timers.dead);
 }
 
-// Where both ends are short of CPU, new routes would only add to the work.
-bool Adjacency::is_neighbor_much_later() const {
-  return session_ && lateness_of(session_->neighbor.lateness) >= kStarvedLateness &&
-         session_->neighbor.lateness > session_->lateness;
-}
-
-bool Adjacency::is_neighbor_mute(Instant now) const {
-  const Duration gap = std::max(kShortestMuteness, context_.settings.timers.quiet_beat() * 7 / 2);
-  return session_ && damping_.liveness() == Liveness::kAlive && now >= session_->heard + gap &&
-         lateness_of(session_->lateness) < kStarvedLateness;
-}
-
-void Adjacency::leave_starved_neighbor(Instant now) { neighbor_left_until_ = now + kLeftAfterStarving; }
-
 void Adjacency::update_status(Instant now) {
   if (!session_) return;
   follow_workers();
@@ -534,10 +516,7 @@ void Adjacency::update_status(Instant now) {
     session_->status_due |= !session_->synced;
   }
   context_.ports_changed |= std::exchange(report_.loss_grade, damping_.loss_grade()) != damping_.loss_grade();
-  if (now < neighbor_left_until_ && (is_neighbor_much_later() || is_neighbor_mute(now)))
-    leave_starved_neighbor(now);
-  const bool is_held = is_held_for_failure(now) || now < neighbor_left_until_;
-  context_.ports_changed |= std::exchange(is_held_, is_held) != is_held;
+  context_.ports_changed |= std::exchange(is_held_, is_held_for_failure(now)) != is_held_for_failure(now);
   if (is_suspect(now)) {
     set_status(LinkStatus::kSuspect, LinkCause::kSilence, now);
   } else if (damping_.loss_grade() > 0) {

@@ -69,11 +69,6 @@ class Adjacency {
   }
   // It stated no lateness when the link was last up.
   bool is_neighbor_prompt() const { return is_neighbor_prompt_; }
-  // Two signs that it is starved (rule L20). A mute one answers data, but its beats have stopped.
-  bool is_neighbor_much_later() const;
-  bool is_neighbor_mute(Instant now) const;
-  // The link is a last resort until 2 s after the last such sign.
-  void leave_starved_neighbor(Instant now);
   unsigned loss_grade() const { return damping_.loss_grade(); }
   void advise(LinkAdvice advice) { context_.ports_changed |= damping_.advise(advice); }
   bool is_held_down(Instant now) const { return damping_.is_held_down(now); }
@@ -225,7 +220,6 @@ class Adjacency {
   bool was_drained_ = false;
   bool neighbor_had_drained_ = false;
   bool is_neighbor_prompt_ = false;
-  Instant neighbor_left_until_{};
   Instant next_offer_{};
   Sightings sightings_;
   // Not advertised before these (rule S5).

@@ -1,5 +1,4 @@
 """One router gets a few percent of a core, among others that have all they need (rule L9)."""
-import re
 import sys
 import time
 from pathlib import Path
@@ -96,9 +95,6 @@ def test_tcp_keeps_a_share_beside_a_flood_at_the_ingress_of_both(network):
 def test_traffic_leaves_a_starved_router_for_a_way_with_room(network, mode):
     a, b, _, d, z = build(network, "ab bz ac cd dz", mode=mode)
 
-    def has_a_verdict():
-        return re.search(r"\((shrunk|held_down)\)", a.router.log()) or DRAINS_ITSELF in b.router.log()
-
     def sheds_nothing_for_three_seconds():
         shed = shed_by(a)
         time.sleep(3)
@@ -106,7 +102,7 @@ def test_traffic_leaves_a_starved_router_for_a_way_with_room(network, mode):
 
     with Starvation(b.router):
         flood(a, z)
-        wait_for(has_a_verdict, "a verdict")
+        wait_for(lambda: "(shrunk)" in a.router.log() or DRAINS_ITSELF in b.router.log(), "a verdict")
         wait_for(sheds_nothing_for_three_seconds, "the loss to end")
     assert d.port(z)["counters"]["packets_out"] > 0
     wait_for(lambda: a.router.route_to(z.router) == ["a", "b"], "the link to return")

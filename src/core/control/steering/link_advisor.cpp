@@ -4,18 +4,6 @@
 #include <utility>
 
 namespace plantain {
-namespace {
-
-// Rule L20. A neighbour that hardly gets a turn takes seconds to drain itself, or even to say that it is
-// late. Beats are also missing on a link that is full or loses, and for a moment after a silence.
-bool waits_for_starved_neighbor(const DeliveryLog& log, const Adjacency& adjacency, Instant now) {
-  constexpr std::size_t kSpan = 6;
-  if (!log.covers(1) || !log.is_held_up(kSpan)) return false;
-  return adjacency.is_neighbor_much_later() ||
-         (adjacency.is_neighbor_mute(now) && log.latest().has_busy_host && !log.has_repaired(kSpan));
-}
-
-}  // namespace
 
 // Every router pays for every report. Where they share hosts, that work makes more links lose, and report.
 Duration report_gap(std::size_t links_reported, std::size_t routers) {
@@ -30,10 +18,9 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
   if (std::exchange(next_review_, kNever) == kNever && !reads) return false;
   if (reads) next_reading_ = now + kShortestReadingInterval;
   absl::erase_if(ports_, [&](const auto& entry) { return !link_state.ports().contains(entry.first); });
-  const auto is_troubled = [&](const auto& entry) {
+  const auto is_troubled = [this](const auto& entry) {
     const Port& port = ports_[entry.first];
     return entry.second->status() == LinkStatus::kLossy || port.trial.may_get_bequest() ||
-           waits_for_starved_neighbor(port.meter.log, *entry.second, now) ||
            (port.meter.gauge.readings_with_loss() > 0 && port.meter.seems_shrunk());
   };
   if (std::ranges::any_of(link_state.ports(), is_troubled))
@@ -45,13 +32,13 @@ bool LinkAdvisor::advance(LinkState& link_state, LinkStateShell& shell, const Gr
     if (port.far_end != far_end) port = {far_end};
     const Address link{link_state.settings().id, number};
     if (reads) read(port, *adjacency, link, port.trial.advice().remedy == Remedy::kLastResort, shell, now);
-    const LinkOnMap map{link,  far_end,     adjacency->settings().cost,
-                        graph, owner_sets_, shared_prefixes_.is_current(now)};
-    if (reads && map.knows_all_owners && waits_for_starved_neighbor(port.meter.log, *adjacency, now) &&
-        port.trial.may_have_alternate_path(map, now))
-      adjacency->leave_starved_neighbor(now);
     port.trial.note(
-        {map, port.meter, board_, adjacency->is_held_down(now), adjacency->is_held_for_failure(now)}, now);
+        {{link, far_end, adjacency->settings().cost, graph, owner_sets_, shared_prefixes_.is_current(now)},
+         port.meter,
+         board_,
+         adjacency->is_held_down(now),
+         adjacency->is_held_for_failure(now)},
+        now);
     LinkAdvice advice = port.trial.advice();
     const DegradationDetector& shrink = port.meter.shrink;
     advice.probe = advice.remedy == Remedy::kNone ? port.teller.probe() : shrink.probe();
