@@ -104,6 +104,7 @@ Older entries and the patches in `experiments/` use names that have since change
 - [Duplicates made a link's loss read as none](bug-duplicates-hide-loss.md)
 - [Earlier failures lengthened the hold for a first relapse](bug-failures-lengthen-a-relapse.md)
 - [A delay or a blip was taken for a full link](bug-false-rates.md)
+- [A first jumbo datagram silenced a slow link](bug-first-jumbo-silences-slow-link.md)
 - [Flooding got a full, slow link graded lossy](bug-flooding-gets-a-full-link-graded.md)
 - [A queue that filled both ways was taken for a wavering delay](bug-full-queue-taken-for-wavering.md)
 - [One spell of loss kept a link out for 30 s](bug-grade-flaps-into-long-hold.md)
@@ -418,6 +419,7 @@ Older entries and the patches in `experiments/` use names that have since change
 - [A link that drops segmented sends without a word](bug-silent-offloads.md)
 - [TCP starved beside a UDP flood](bug-tcp-starves-beside-a-flood.md)
 - [Traffic stays on a starved router](bug-traffic-stays-on-a-starved-router.md)
+- [Leaving a starved hub that cannot say so](starved-hub.md)
 - [A router that stands still drains itself](self-drain.md)
 
 ## Scale and past runs
@@ -486,6 +488,7 @@ Older entries and the patches in `experiments/` use names that have since change
 - [A judge as strict as the promises](strict-judge.md)
 - [The checker rebuilds each router's view from what it stored](views-in-traces.md)
 - [Tests of boxes and borders that failed by chance](chance-failures-igp.md)
+- [Tests of the edge, operations and the process that failed by chance](chance-failures-edge.md)
 - [Tests of links and routing that failed by chance](chance-failures-links.md)
 - [The test of a burst of loss counted too few repairs](bug-burst-of-loss-test.md)
 - [The checker priced a drained router's drained link as one drain](bug-checker-counts-one-drain-for-two.md)
