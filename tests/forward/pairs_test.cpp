@@ -1,4 +1,5 @@
 // Rule P11, against a record of what went in and came out.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -230,6 +231,26 @@ TEST_F(Pairs, AnIngressThatRestartsIsNotCreditedWithItsLastLifesPackets) {
   EXPECT_TRUE(fates.unknown > 0 && fates.lost > 0 && fates.delivered > 0);
   EXPECT_LE(fates.delivered, arrived[0]);
   EXPECT_LE(fates.lost, offered[0] - arrived[0]);
+}
+
+// A router that stops forwards for a while after its goodbye (rule R17).
+TEST_F(Pairs, AnIngressThatRestartsIsStillCreditedWithWhatArrivedAfterItsGoodbye) {
+  constexpr int kStragglers = 10;
+  narrow(2, 125'000);
+  pass(7s, 1);
+  pass(100ms);
+  set_reach(3, 1, false);
+  pass(kStragglers * kLink, 1);
+  pass(100ms);
+  start(1);
+  set_reach(3, 1, true);
+  offered = arrived = {};
+  pass(20s, 3);
+  pass(PairMeter::kMostBehind);
+  const PacketFates fates = stats().total;
+  ASSERT_EQ(fates.unknown, 0);
+  EXPECT_NEAR(fates.delivered, arrived[0], kStragglers);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fates.delivered, arrived[0]), "fates.delivered");
 }
 
 TEST_F(Pairs, AnEgressThatCountsNothingIsNotAskedUntilItIsUpgraded) {
