@@ -479,6 +479,7 @@ Older entries and the patches in `experiments/` use names that have since change
 - [Gates on failure rates, and a quicker way to work](failure-rate-gates.md)
 - [What the fault scenarios found on real processes](fault-scenarios.md)
 - [An independent check of the promises](independent-check.md)
+- [The last check of 0.11.0: a record of what clients sent and got back](last-check-record.md)
 - [The last check of 0.11.0: old faults, upgrades and users' files](last-check-scripts.md)
 - [A campaign on one link](link-campaign.md)
 - [Making the manual readable](the-manual.md)

@@ -36,3 +36,47 @@ Four kernel TCP connections carry 60 MB/s of checked bytes, beside 500 numbered 
 
 **Not in this record:** BGP borders and their backup circuits, stock routers, NAT, key rolls, full links and balancing, operators' other commands, and any network of over 14 routers.
 The end-to-end tests and the lab's scenarios cover those. `tests/wire` judges key rolls and full links from a capture.
+
+## Results, on 9f930504
+
+**The five promises held in all ten runs.** Of 1.23 million packets through the relays, none was looped, duplicated, damaged or misdelivered.
+None of the 607,581 that were due after recovery was lost. Spreading was judged 228 times, and 302 restarts at a neighbour.
+
+| Run | Besides bundles, lanes and pairs' counts | Changes | Packets due | Result |
+| --- | --- | --- | --- | --- |
+| 1 | sFlow; cuts, partitions, crashes, stops, pauses, drains | 49 | 85,100 | K72, by 1 packet. All 29 doctored copies were caught. |
+| 2 | sFlow; planned restarts, stalls | 16 | 71,793 | Held. Six restarts lost none of 1,986 packets for those routers. |
+| 3 | sFlow; starved routers, planned restarts, crashes | 50 | 67,067 | Held. Starved routers drained themselves within 0.76 s. |
+| 4 | A ring, 20% upgraded; sFlow of every packet; changes of mode and workers | 33 | 59,903 | K72, by 1 packet in two rows |
+| 5 | sFlow; loss, jitter, small datagrams, delay, restarts | 56 | 84,532 | K72, by 1 packet |
+| 6 | sFlow; 40% on 0.10.0, upgraded and rolled back | 35 | 91,243 | Held |
+| 7 | sFlow; classes, risk groups, standby links | 72 | 85,290 | K72, by 2 packets |
+| 8 | Encryption, jumbo packets, tables, clocks near their wrap | 57 | 62,653 | Held, on the customers' side, which is all that it shows |
+| 9 | Frames, sFlow, a backup circuit; restarts of ingress, transit and egress | 18 | 3.8 GB | Held |
+| 10 | The same, with a legacy ingress and transit router | 14 | 2.8 GB | Held. `sent` was 1,980,950, exactly the kernel's count. |
+
+In runs 9 and 10, six planned restarts, four cuts of a bundle's member, and two starvations lost no UDP packet. A crash lost 12 to 16, and a circuit's failure 1 to 7.
+TCP's longest pause was 0.41 s. sFlow's totals were within 0.8% of the kernel's. In the other runs, 666,602 samples named a packet that their router really had.
+
+## Finds
+
+| Find | What became of it |
+| --- | --- |
+| After an ingress restarts, packets of its earlier run that reach the egress late are credited to the new one, and hide as many losses. It was so in 5 of 5,460 rows. | K72, with a strict expected failure |
+| An egress that was rolled back to 0.10.0 was still sent pairs' notes for up to 4 s, and logged "a neighbour sent nonsense". Found in a trial run. | Mended: `Pairs.AnEgressThatIsRolledBackIsNotAskedAgain` failed before. Run 6 counted none. |
+| In its first milliseconds a router refuses its own customers' packets at the access port as `foreign_source`, up to 12 here. So does 0.10.0. No device lost any. | K73. It has no test, and its cause was not traced. |
+| A packet that a failed link hands back is sampled again, with the input 0x3FFFFFFF, and its first sample names a port that it never left by. | Intended. The guide now mentions the second sample. |
+| Two false alarms can strand a packet. Found by the lab under stalls, not by this record. | [K71](bug-two-false-alarms-strand-a-packet.md) |
+
+Silent failures were sometimes costed out late, without breaking recovery: up to 0.74 s in a partition, and 0.83 s after a crash. That was not traced.
+
+## Where the judge was wrong
+
+Six trial runs came first, on an earlier commit. They and the final runs showed these faults of the judge. Runs 1 and 7 were judged again from their records.
+
+- It asked for pairs' counts sooner than the 10 s that they may be behind.
+- It allowed a trail to name a bundle only if both ends were legacy. A stray packet's trail does so before an upgraded router too, which then marks it.
+- It allowed a handed-back packet's sample only near a fault, and not where the record shows the packet sent twice (run 1). Its count of samples was too loose to catch a doctored copy, and was tightened after run 1.
+- It pooled a pair's paths across false alarms, and so blamed eight pairs of run 7 for a third long path. Judged between the alarms, none has one.
+
+The recorder is not part of this repository.
