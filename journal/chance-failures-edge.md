@@ -52,7 +52,7 @@ A router's two ports were each found by binding port 0 and closing it. They can 
 
 ## Checked by another
 
-An independent model-run check, by reading, found the new case, the ports and the move to a calm host as strict as before.
+An independent model-run check, by reading, found the new case, the single wait, the ports and both moves to a calm host as strict as before.
 
 ## Looked at, and left
 
