@@ -14,6 +14,8 @@ Spinners at nice -20 were a weak stall: with Linux's autogroups they delayed a w
 | `test_packets_arrive_as_through_linux_routers` | The test's | 2 of 105, crowded | 0 of 24 |
 | The data plane's unit tests | The tests' | Never seen; about 0.6% of CI runs by calculation | |
 
+The last pass, with seven workers and no injected stall, had no failure in 577 tests. The three runs of 420 routers in `test_package.py` were not looped.
+
 ## A worker that lost its core while it slept
 
 The control thread states a worker's lateness from the round that it has missed (rule L9). But since pulses watch idle links, a sleeping worker promises no round. So it was never late, and a neighbour that needed it gave the link up after 800 ms.

@@ -78,18 +78,21 @@ The host's speed varies twofold within a minute, and the machine has no counters
 
 | IMIX, on an Intel Xeon | Runs | More CPU time a packet | Range |
 | --- | --- | --- | --- |
-| Ingress | 4 | 0.2% | -0.2 to 0.7 |
+| Ingress | 16 | 0.7% | -2.1 to 3.7 |
+| Transit, where the builds do the same | 5 | 0.5% | -0.8 to 2.1 |
 | Egress | 30 | 2.6% | -1.9 to 8.2 |
 | Egress, one build against itself | 8 | -0.7% | -4.3 to 1.7 |
 
-Meanwhile the ingress's own rate went from 1.6 to 2.9 Mpps. So the 10% was noise, and the cost is at the egress. `perf` puts it lower: the function that counts went from 3.2 to 4.6% of the worker's samples, by about 45 instructions.
-Three more runs were refused by the benchmark's own check, when a stall made a link suspect. The later ones have patient timers.
+The standard errors are 0.4 to 0.7. Meanwhile the ingress's own rate ranged from 1.2 to 2.9 Mpps, so the 10% was noise.
+Over a packet's two edges that is about 1.6%, but **an egress alone misses the aim of 2%**. Counting in a loop of its own, and finding the class by one lookup, were not tried.
+`perf` puts the egress's cost lower: the function that counts went from 3.2 to 4.6% of the worker's samples, by about 45 instructions.
+Six series, sFlow's among them, ended early on the benchmark's own check, probably when stalls made links suspect. With patient timers none did.
 
 ## An independent model-run check
 
 | Tried | Result |
 | --- | --- |
-| Eight TCP streams between TUN devices, a third in large frames, over a 0.10.0 router and a new one, through four cuts and a crash | `sent` and `lost` equalled Linux's count of segments less a capture's: 395,276 and 1,472 with one worker, 394,467 and 645 with three. |
+| Eight TCP streams between TUN devices, a third in large frames, over a 0.10.0 router and a new one, through four cuts and a crash | `sent` and `lost` equalled Linux's count of segments less a capture's: 395,276 and 1,472 with one worker, 394,467 and 645 with three. Two later runs were exact too. |
 | 40 egresses with five packets a second each, behind a 0.10.0 hub | `show pairs` took up to 2 s, and was at most 9.1 s behind. |
 | The egress upgraded, rolled back and upgraded under traffic | `sent` was exact, and `lost` null. It stays null until the old release's share is under 1%. |
 | The map, served from a 0.10.0 router | **It showed no paths,** since its question about pairs failed. Mended, with a test. |
