@@ -36,7 +36,7 @@ def wire(network, **settings):
 def mbps_of_tcp(host, seconds):
     """Of the last two."""
     report = json.loads(host.run("timeout", "30", "iperf3", "--client", "10.2.0.1", "--json",
-                                 "--bitrate", "40M", "--time", str(seconds)))
+                                 "--congestion", "cubic", "--bitrate", "40M", "--time", str(seconds)))
     return sum(each["sum"]["bits_per_second"] for each in report["intervals"][seconds - 2:seconds]) / 2e6
 
 
