@@ -456,8 +456,6 @@ Instant DataLink::repair(ClassQueue& queue, Instant& unanswered) {
     queue.stream.bundler().keep_small(true);
     monitor_.rate->note_busy_host(context_.now);  // Those losses said nothing of the rate.
   }
-  // Nor do those of bursts, and a pace guessed from them would take seconds to rise again.
-  if (review.drops_bursts) monitor_.rate->note_busy_host(context_.now);
   stats_.events[LinkEvent::kBurstReductions].add(review.drops_bursts);
   heed_size_findings(queue);
   return review.next;
