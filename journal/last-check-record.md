@@ -39,6 +39,8 @@ The end-to-end tests and the lab's scenarios cover those. `tests/wire` judges ke
 
 ## Results, on 9f930504
 
+Two changes to the router came later, and are not in this record: e6e45a37 took out the rule for a starved neighbour, and 8b4a61b9 forgets a guessed pace. Runs 3, 9 and 10 starved a router with that rule still in.
+
 **The five promises held in all ten runs.** Of 1.23 million packets through the relays, none was looped, duplicated, damaged or misdelivered.
 None of the 607,581 that were due after recovery was lost. Spreading was judged 228 times, and 302 restarts at a neighbour.
 
