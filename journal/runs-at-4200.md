@@ -21,7 +21,7 @@ One machine cannot start 4,200 real routers, and namespaces share one kernel, on
 
 ## Every run
 
-The machines are virtual, with eight cores each, joined by tunnels in user space at an MTU of 9,000. Their speeds differ up to twofold, and each row but the fourth had new ones.
+The machines are virtual, with eight cores each, joined by tunnels in user space at an MTU of 9,000. Their speeds differ up to twofold, and each row but 4 and 11 had new ones.
 Half of the routers are upgraded, at default settings, and built without invariants. All ran by one command on each host.
 Run 1 offered 290,000 packets a second and the others 1.2 million, probes and sweep included.
 
@@ -37,12 +37,18 @@ In a *whole* run, 30 s of 50 changes a second come first. Then a machine loses p
 | 6 | 4,200, 160 | 100, whole | And [descriptors reserved](bug-worker-waits-for-the-descriptor-table.md) | 271,489 | 350 | 8 | **Recovery broke** for 1,252 of 58,767 |
 | 7 | 4,200, 160 | 100, whole | And [a first self-drain](self-drain.md) | 609,561 | 390 | 7 | **Recovery broke** for 2,660 of 50,620, and **spreading** for 7 of 42; one route not judged |
 | 8 | 4,200, 160 | 104, whole, and three PoPs starved | All of this release's work so far, with invariants | 515,046, of which 178,447 at starved ends | 357 | 11 | **Recovery broke** for 8 of 37,314 |
+| 9 | 4,200, 160 | As 8 | 09672de0: no echoes. From here on, hubs have room. | 811,191, of which 86,555 on starved PoPs | 301 | 55 | **Recovery broke** for 8,233 of 46,043, and **spreading** for 1 of 191 |
+| 10 | 4,200, the calmest 160 of 210 | As 8 | be8ce6a3, in which senders [leave a starved hub](starved-hub.md) | 733,844, of which 163,480 at starved ends | 362 | 16 | **Recovery broke** for 3,110 of 50,028 |
+| 11 | The same machines | As 8 | The same | 739,440, of which 155,229 at starved ends | 347 | 13 | **Recovery broke** for 8,231 of 45,920 |
 
 | The worst watched pair's loss, ms | A machine loses power | It freezes | It wakes | The partition | It heals |
 | --- | --- | --- | --- | --- | --- |
 | Run 6 | 220 | 31 | 221 | 1,153 | 603 |
 | Run 7 | 64 | 27 | 244 | 2,179 | 346 |
 | Run 8 | 36 | 143 | 422 | 1,600 | 833 |
+| Run 9 | 95 | 143 | 55 | 2,690 | 255 |
+| Run 10 | 45 | 60 | 0 | 1,950 | 304 |
+| Run 11 | 65 | 506 | 731 | 1,156 | 285 |
 
 4,200 routers have their routes about 2 s after a cold start, and their paths after 3 to 5 s. The largest takes 36 to 45 MiB.
 
@@ -55,10 +61,50 @@ And 183 packets were sent on one link over 2 s after the partition had cut it. N
 Starved hosts' starts and ends left only ten quiet windows, and none for the second loss of power. A pair of hosts also lost contact at 11 s.
 Only routers of the three starved PoPs drained themselves. But the four core routers of the two large ones took 9 to 14 s, so it was not the drain that moved their traffic.
 
-**The target is missed:** no run held, let alone two in a row. The runs took 514 core-hours.
+**Run 9** had 1,481 routers on machines that lost half their CPU for a second or more. That is over a quarter, so none was set apart. Some lost half while idle.
+We dumped every lost packet and slow hop, and read each machine's stolen time every 100 ms. Recovery broke in six of the eleven windows, for two causes.
+
+- In five, the losses and slow hops gathered at one or two machines, which had lost 56 to 89% of their CPU. Traffic in transit stayed on one for 6 s, and no router of it drained itself.
+- In the last, on a calm machine, a hub of a PoP that was starved on purpose [kept its traffic for 4.7 s](starved-hub.md). That is the router's fault.
+
+**Runs 10 and 11** had the rule that mended the second cause: 5 packets and none were lost from 2 s after the starving, against 54,000. But the hypervisor's theft moves, so choosing machines only lessened it. Run 10's biggest hubs were on the calmest, and that lost half its CPU for 75 s.
+And the rule made partitions worse. It held some 1,400 links down, over nine in ten of them towards calm machines, and the news kept the median machine 59 to 91% busy for 7 s. In run 9 that took 1 s. The partitions lost 430,000 and 487,000 packets, against 185,000.
+Other machines were cut off each time, so that comparison is loose, but one machine then confirmed it. The rule is out again. Traffic also still stayed on machines with 50 to 65% stolen.
+
+**The target is missed:** no run held, let alone two in a row, and the released build has not run at this size. Run 9's is the nearest to it.
+In runs 9 to 11 the rate, the loss at a power cut and the loss at a heal were within their bounds of 1 million, 150 ms and 500 ms. CPU was not: 250 to 300 cores for each million packets a second, against 200. The full rate has never been run.
+
+Runs 1 to 8 took 514 core-hours, and all that followed 452. About 65 of those were wasted: a command went to 50 machines while they were being given back, and waited 150 s for them. A third run was then out of reach.
+Two rehearsals, of twelve routers on six machines and on three, held.
 
 **CPU** in run 6: workers took 205 cores throughout, and control 30 to 50 in quiet and 100 to 150 under the changes. A change costs about two core-seconds, with a flat profile.
 That is 294 cores for each million packets a second. Workers pay mostly for their rounds and not for packets, so 200 will take the full rate, which has not been run.
+
+## On one machine
+
+Each is virtual, with 32 cores, and 1,260 routers fill it. Runs on one machine alternated where two builds share its letter, except on C.
+
+| `hosts/x3-lighter.toml` | Machine | Lost of 17 million | Held |
+| --- | --- | --- | --- |
+| 09672de0 | A | 1,033,696; 130,404 | The second |
+| 09672de0 | B, up to 45% stolen | 2,768,785; 558,015 | Neither |
+| be8ce6a3, with the rule for a starved hub | B | **16,284,679; 15,988,112** | Neither. A third run met our time limit. |
+| The same | C | 87% after 30 s; stopped before its verdict | |
+| That rule taken out, with invariants | C | 569,238; 522,502; 406,066 | None |
+| 98e51f63, the final router | D | 72,418; 501,207; 388,703 | The first |
+
+Without that rule, the breaks that we looked at were in the first 3 s, before any change, while the machine was full. All but one run delivered everything once the changes had ended.
+An earlier build had held three of three on another machine, with a tenth of these losses. We did not run it here, so a regression is neither shown nor excluded.
+
+| `starved.toml` | Machine | Seconds to 99.9% | Held |
+| --- | --- | --- | --- |
+| 09672de0 | B | 11.4; 2.0; 2.3 | None |
+| be8ce6a3 | B | Never; 2.1; 2.0 | None |
+| The rule taken out, with invariants | C | 1.6; 2.1; 2.4 | The first |
+
+The first run of each build on B may have shared the machine with what was left of the run that met the time limit.
+
+`x24-simulated.toml` ran on A, with 09672de0. It stood at 48 GiB for a minute, then grew again, and we stopped it at 60 GiB, after 473 s and 104 minutes of CPU. It printed nothing, so we do not know how far it had come.
 
 ## What the checker got wrong
 

@@ -1,4 +1,4 @@
-# Leaving a starved hub that cannot say so
+# Leaving a starved hub that cannot say so: tried, and taken out
 
 ## The problem
 
@@ -32,10 +32,24 @@ With the last, 1,500 drawn schedules have the fingerprint that they had before. 
 
 Its two misses were of 6 and 7 destinations, against 47 to 308 without the rule. They were not traced. With a tenth of a core, links fall silent, and all three runs held with or without the first version.
 
-## What it lacks
+## Why it is out
 
-An independent model-run reading approved the change to `test_traffic_leaves_a_starved_router_for_a_way_with_room`, which now accepts this verdict too. It found three gaps in the rule.
+It passed every test on real routers, and we had not tried it on a full host. There it feeds itself. News makes control threads late, so beats go missing and backlogs grow. Links are held down for that, which is more news.
+The guard for a sender that is late too reads only its workers' lateness, and most holds among 4,200 routers were between two routers of one machine.
 
-- It does not compare the way round, as B7 would. That is so on purpose, as for a self-drain: the heir of one starved hub is often its twin, whose loss would bring the traffic back. But a thin way round then loses more (K103).
+| | Without | With |
+| --- | --- | --- |
+| 1,260 routers that fill one machine, alternating: packets lost | 16%, 3% | **96%, 94%**, with about 10,000 holds a run |
+| On another machine, with only this rule taken out | 3%, 3%, 2% | **87%** |
+| [4,200 routers](runs-at-4200.md): packets lost in a partition | 185,000 | 430,000, 487,000 |
+| Lost there from 2 s after three PoPs are starved | 54,000 | 5, 0 |
+| The whole of `starved.toml`, alternating: seconds to 99.9% | 2.0, 2.3 | 2.1, 2.0 |
+
+[The first self-drain](self-drain.md) had failed in the same way, and we knew it. Any rule that answers lateness with news must first be run on `hosts/x3-lighter.toml`.
+The code and its tests are [a patch](../experiments/starved-hub/leave-at-the-sender.patch). A next try should stand down while the sender's own control thread is late, and bound the holds in the whole network.
+
+An independent model-run reading had found three more gaps.
+
+- It does not compare the way round, as B7 would. The heir of one starved hub is often its twin, whose loss would bring the traffic back. But a thin way round then loses more.
 - If the traffic itself causes the lateness, the link returns every few seconds, and nothing damps that.
 - The sound direction is moved too.

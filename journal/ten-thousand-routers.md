@@ -51,7 +51,7 @@ About 450 bytes for each pair of routers are live: the database 100, the account
 
 ## Why it still does not fit
 
-`x24-simulated.toml` has still not been run. Its like on 1,260 routers takes 176 s of CPU and 1.9 GB. A sampling heap profile, late in the cold start, found 1.4 GB live, or 860 bytes for each pair of routers.
+`x24-simulated.toml` [was stopped at 60 GiB](runs-at-4200.md#on-one-machine). Its like on 1,260 routers takes 176 s of CPU and 1.9 GB. A sampling heap profile, late in the cold start, found 1.4 GB live, or 860 bytes for each pair of routers.
 About 660 of those grow with the square, so 10,080 routers need 67 GB before the allocator's overhead, which was over a third.
 
 | Bytes a pair | Where | What would shrink it; none of it is built |
