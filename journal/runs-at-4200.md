@@ -62,7 +62,7 @@ Starved hosts' starts and ends left only ten quiet windows, and none for the sec
 Only routers of the three starved PoPs drained themselves. But the four core routers of the two large ones took 9 to 14 s, so it was not the drain that moved their traffic.
 
 **Run 9** had 1,481 routers on machines that lost half their CPU for a second or more. That is over a quarter, so none was set apart. Some lost half while idle.
-We dumped every lost packet and slow hop, and read each machine's stolen time every 100 ms. Recovery broke in six of the eleven windows, for two causes.
+We dumped every lost packet and slow hop, and read each machine's stolen time every 100 ms. Packets were lost after the first 2 s in six of the eleven windows, for two causes.
 
 - In five, the losses and slow hops gathered at one or two machines, which had lost 56 to 89% of their CPU. Traffic in transit stayed on one for 6 s, and no router of it drained itself.
 - In the last, on a calm machine, a hub of a PoP that was starved on purpose [kept its traffic for 4.7 s](starved-hub.md). That is the router's fault.
@@ -74,7 +74,7 @@ Other machines were cut off each time, so that comparison is loose, but one mach
 **The target is missed:** no run held, let alone two in a row, and the released build has not run at this size. Run 9's is the nearest to it.
 In runs 9 to 11 the rate, the loss at a power cut and the loss at a heal were within their bounds of 1 million, 150 ms and 500 ms. CPU was not: 250 to 300 cores for each million packets a second, against 200. The full rate has never been run.
 
-Runs 1 to 8 took 514 core-hours, and all that followed 452. About 65 of those were wasted: a command went to 50 machines while they were being given back, and waited 150 s for them. A third run was then out of reach.
+Runs 1 to 8 took 514 core-hours, and all that followed 452. About 60 of those were wasted: a command went to 50 machines while they were being given back, and waited 150 s for them. A third run was then out of reach.
 Two rehearsals, of twelve routers on six machines and on three, held.
 
 **CPU** in run 6: workers took 205 cores throughout, and control 30 to 50 in quiet and 100 to 150 under the changes. A change costs about two core-seconds, with a flat profile.
