@@ -14,7 +14,7 @@ One failing test refuses a whole run of CI. So the tests of links, routing and s
 | `test_tcp_keeps_a_share_beside_a_flood`, both kinds | 0 of 30, in at most 12 of their 60 s | Not reproduced | Unchanged |
 
 Each figure is of that change alone, or on top of those above it. All 180 tests were run together eight times, once with stalls of up to 100 ms. Without stalls, they failed twice: the lower-effort test before its mend, and that of dropped bursts.
-The failures of single tests came only when they were repeated densely, so these rates overstate CI's.
+The table's rates come from denser repetition, and probably overstate CI's.
 
 ## TCP was sent back to a link of 0.8 Mbit/s
 
@@ -71,7 +71,7 @@ When a link begins to drop segmented sends, the router takes about 1 s to give t
 | **CUBIC alone** | 0 of 56 |
 
 The mend failed `Lag.OneFlowThatGainsNothing…` and `TrueRate/BothWaysSlowAndDeep`, where bursts are given up on a link that really is full, and was taken out.
-The test now names CUBIC, as its neighbours do, with the same bounds. It is **looser: it no longer shows the slow return with BBR**, which is in K46 and has no test.
+The test now names CUBIC, as its neighbours do, with the same bounds. It is **looser: it no longer shows the slow return with BBR**, which is in K46 and has no test. An independent model-run check, by reading, approved the change.
 
 ## Pairs' notes
 
