@@ -165,8 +165,10 @@ Older entries and the patches in `experiments/` use names that have since change
 
 - [A router's death as one piece of news](accusations.md)
 - [Asking the control thread of a silent neighbour](echoes.md)
+- [A worker that is back from a stall answers at once](overdue-answers.md)
 - [One stage of failure detection, or two](failure-detection.md)
 - [What a false alarm costs](false-alarms.md)
+- [Two false alarms, 1.4 to 1.8 s apart, can strand a packet](bug-two-false-alarms-strand-a-packet.md)
 - [A link that answers nothing is withdrawn within 1.6 s](leaving-a-failed-link.md)
 - [Stamped packets at a failed link](local-repair.md)
 - [Planned changes that lose nothing](ordered-installs.md)
@@ -475,6 +477,7 @@ Older entries and the patches in `experiments/` use names that have since change
 - [Gates on failure rates, and a quicker way to work](failure-rate-gates.md)
 - [What the fault scenarios found on real processes](fault-scenarios.md)
 - [An independent check of the promises](independent-check.md)
+- [The last check of 0.11.0: old faults, upgrades and users' files](last-check-scripts.md)
 - [A campaign on one link](link-campaign.md)
 - [Making the manual readable](the-manual.md)
 - [Checking that no loss lasts beside room](no-loss-beside-room.md)
@@ -483,6 +486,7 @@ Older entries and the patches in `experiments/` use names that have since change
 - [A judge as strict as the promises](strict-judge.md)
 - [The checker rebuilds each router's view from what it stored](views-in-traces.md)
 - [Tests of boxes and borders that failed by chance](chance-failures-igp.md)
+- [Tests of links and routing that failed by chance](chance-failures-links.md)
 - [The test of a burst of loss counted too few repairs](bug-burst-of-loss-test.md)
 - [The checker priced a drained router's drained link as one drain](bug-checker-counts-one-drain-for-two.md)
 - [The checker said FAILED of runs that held](bug-checker-fails-sound-runs.md)
@@ -503,4 +507,7 @@ Older entries and the patches in `experiments/` use names that have since change
 - [Three more tests had been eased](bug-three-more-eased-tests.md)
 - [A test of the trail rule rested on two packets](bug-trail-test-rested-on-two-packets.md)
 - [The wire checker blamed routers for going round a router that really stalled](bug-wire-check-blames-routers-for-a-busy-machine.md)
+- [The wire's checker fell behind the format, and its tests could fail by chance](bug-wire-check-failed-by-chance.md)
+- [The checker blamed routers for a diverted packet that the next event caught](bug-checker-blames-a-diverted-packet.md)
+- [Two tests of the report's page rested on a run with no false alarm](bug-page-test-rested-on-a-calm-host.md)
 - [The wire check blamed a restarted router when its own thread was late](bug-wire-check-mistimes-the-labs-restarts.md)

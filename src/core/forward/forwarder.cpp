@@ -68,7 +68,7 @@ class Forwarder::Engine {
     table_ = completed(table);
     next_hop_.note_new_table();
     courier_.note_new_table();
-    edge_.note_new_table();
+    edge_.note_new_table(links_.now());
     if (!same_ports) links_.install(table_.self, *table_.ports);
     if (!same_routes) {
       links_.note_new_routes([&](PortNumber port) {
@@ -235,8 +235,9 @@ class Forwarder::Engine {
     if (decision.drop != PacketDrop::kNone)
       return frame.for_each_record(record, [&](Record& each) { route(each, arrival); });
     if (record.header.waited == RecordHeader::kWaitedTooLong ||
-        !(is_for_this_router(decision) ? egress_.deliver_whole(record, frame, arrival)
-                                       : send_whole(record, frame, arrival, decision.port)))
+        !(is_for_this_router(decision)
+              ? !may_return_to_last_life(record) && egress_.deliver_whole(record, frame, arrival)
+              : send_whole(record, frame, arrival, decision.port)))
       frame.for_each_record(record, [&](Record& each) { conclude(each, arrival, decision); });
   }
 
@@ -270,7 +271,7 @@ class Forwarder::Engine {
   }
 
   Duration round_trip_by(PortNumber port) const {
-    return 1us * links_.figures(port)->gauges(LinkGauge::kRoundTripMicroseconds);
+    return 1us * links_.stats(port)->gauges(LinkGauge::kRoundTripMicroseconds);
   }
 
   // Rule P3. Short links are not counted, so the n-th may take only an n-th of what the first may.
@@ -485,6 +486,11 @@ class Forwarder::Engine {
     record.header.add_delay(kLongestHold - std::min(deadline - links_.now(), kLongestHold));
   }
 
+  bool may_return_to_last_life(const Record& record) const {
+    return edge_.may_return_to_last_life(record,
+                                         links_.now() - record.header.waited * RecordHeader::kWaitedUnit);
+  }
+
   bool is_own_stamp(const Record& record) const { return table_.paths && record.is_stamped_here(); }
 
   // One that can go keeps a path that is still in use, though its flow may have moved: that share is owed it.
@@ -640,7 +646,7 @@ class Forwarder::Engine {
       if (!is_customers || record.payload.empty() ||
           ip_packet_size(record.payload) != record.payload.size()) {
         decision.drop = is_customers ? PacketDrop::kMalformedIp : PacketDrop::kMalformedRecord;
-      } else if (edge_.may_return_to_last_life(record)) {
+      } else if (may_return_to_last_life(record)) {
         decision.drop = PacketDrop::kRestarting;
       } else {
         if (awaits_first_fragment(record) && wait_in(for_fragments_, record, arrival)) return;
@@ -701,7 +707,7 @@ class Forwarder::Engine {
   ClassQueue* queue_for_fragment(DataLink& link, Record& record, std::uint8_t tos) {
     const PortNumber port = link.session().port;
     const double capacity = (*table_.ports)[raw(port)].capacity;
-    const double rate = links_.figures(port)->rate(capacity == kUnpaced ? 0 : capacity * 8 / 1e6);
+    const double rate = links_.stats(port)->rate(capacity == kUnpaced ? 0 : capacity * 8 / 1e6);
     return fragments_.queue_for(link, rate, record, tos, links_.now());
   }
 
@@ -793,9 +799,9 @@ void Forwarder::limit_segment_size(PortNumber port, std::size_t size) {
 }
 
 const ForwardCounters& Forwarder::counters() const { return engine_->counters(); }
-const LinkFigures* Forwarder::link_figures(PortNumber port) const { return engine_->links().figures(port); }
-void Forwarder::add_link_figures_to(LinkFigures& total, PortNumber port) const {
-  engine_->links().add_figures_to(total, port);
+const LinkStats* Forwarder::link_stats(PortNumber port) const { return engine_->links().stats(port); }
+void Forwarder::add_link_stats_to(LinkStats& total, PortNumber port) const {
+  engine_->links().add_stats_to(total, port);
 }
 
 }  // namespace plantain
