@@ -83,4 +83,5 @@ One reading's queue behind a stated rate at first counted as full, so a stall co
 
 Of 10,000 fresh ones with `--bundles`, from seed 3,000,001, 8 broke recovery and one had a window with nothing to judge. About 10 fail without bundles. No other promise broke.
 Six were traced, each to a link impaired to 1 or 2 Mbit/s, and only one of those was a member. Seed 515 had such a member, which kept its share, and now holds. Seed 1000834 holds too, but did so before the weights, and its false alarm was never explained.
+Shortly before release, of 4,000 more from seed 7,000,001, 3 broke recovery, and nothing else broke. They were not traced. A run of 10,000 from that seed was not finished; it had found two more by seed 7,006,545.
 A simulation of Corvel with bundles of four was given up: it played 2.4 s in four minutes.
