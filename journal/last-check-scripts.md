@@ -67,6 +67,20 @@ Ten sample files were written again in 229 ways, as Windows, editors and people 
 topology, demands, weights and a list of routers. None was misread, and none crashed a program. One ordinary form is refused: a router's name whose accents
 are separate characters in the inventory but not in the map. The message lists the expected name, which looks the same. It was left so, since names are compared as bytes.
 
+## Again on the final router
+
+On 9f930504, 102 of the scripts ran again, four at a time beside the upgrades: borders, hosts, packets, the edge and the oldest faults. 98 held, and one is the accepted
+limit on sources. The other three then held alone.
+
+| Script | When crowded | Side by side with 0.10.0 |
+| --- | --- | --- |
+| A fast flow through helping workers | 1.9% reordered, while its egress's socket overflowed | 3.2% and 0, against 1.2% and 0 |
+| Datagrams beside one that is too big | 1 of 500 lost, as was 0.8% of the other traffic | None lost in two runs of each |
+| A large table beside data | None lost during the flood. At 11 s the link was called degraded, and lost 227 packets. That is like K42, but was not traced. | None lost in four runs; 0.10.0 lost a quarter in two of four |
+
+The five routers' upgrade and return, BIRD's borders and the users' files gave the same verdicts as before. Single-homed customers lost 42 to 51 packets at
+the upgrade, and 448 to 580 going back. Two saved schedules still break recovery, and fourteen hold.
+
 ## Not run
 
-The 420-router schedule on real routers; the scripts' controls; an upgrade under systemd, or among stock routers; and a second run of most scripts that held.
+The other 209 scripts and FRR's borders' return on the final router, among them all those of links under load. On either commit: the 420-router schedule on real routers; the scripts' controls; an upgrade under systemd, or among stock routers; and a second run of most scripts that held.
