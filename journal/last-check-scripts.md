@@ -67,9 +67,9 @@ Ten sample files were written again in 229 ways, as Windows, editors and people 
 topology, demands, weights and a list of routers. None was misread, and none crashed a program. One ordinary form is refused: a router's name whose accents
 are separate characters in the inventory but not in the map. The message lists the expected name, which looks the same. It was left so, since names are compared as bytes.
 
-## Again on the final router
+## Again on the merged router
 
-On 9f930504, 102 of the scripts ran again, four at a time beside the upgrades: borders, hosts, packets, the edge, links and the oldest faults. 98 held, and one is the accepted
+On 9f930504, before the last changes to links, such as the removal of the rule for a starved neighbour, 102 of the scripts ran again, four at a time beside the upgrades: borders, hosts, packets, the edge, links and the oldest faults. 98 held, and one is the accepted
 limit on sources. The other three then held alone.
 
 | Script | When crowded | Side by side with 0.10.0 |
@@ -83,4 +83,4 @@ the upgrade, and 448 to 580 going back. Two saved schedules still break recovery
 
 ## Not run
 
-The other 209 scripts and FRR's borders' return on the final router, among them those of keys, operators, stock routers, overload and most known issues. On either commit: the 420-router schedule on real routers; the scripts' controls; an upgrade under systemd, or among stock routers; and a second run of most scripts that held.
+The other 209 scripts and FRR's borders' return on the merged router, among them those of keys, operators, stock routers, overload and most known issues. On either commit: the 420-router schedule on real routers; the scripts' controls; an upgrade under systemd, or among stock routers; and a second run of most scripts that held.
