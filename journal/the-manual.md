@@ -40,7 +40,7 @@ It still finds the example's nftables table `backstop` opaque, and would copy it
 
 From a clean clone, `make build` took 9 minutes on one core, and `make deb` 7 s more. The README's commands then worked as written for a user with no privileges, with the lab's folder moved, and the map answered. The package was installed by `apt` in a private mount namespace, where it made its user and manual pages, ran the same commands from `/usr/share/plantain`, and was removed. That was on the code of 09672de0.
 
-On the final router the clone and the package were built again, but the machine was needed before the commands could be repeated. `make demo`, `make test-core` and the systemd unit were not part of this try. The package has no journal, so its manual's links there lead nowhere.
+On 9f930504 the clone and the package were built again, and the commands passed from the clone. The package installed, but the result of its commands was not read. `make demo`, `make test-core` and the systemd unit were not part of this try. The package has no journal, so its manual's links there lead nowhere.
 
 ## What was moved back
 
