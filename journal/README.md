@@ -167,6 +167,7 @@ Older entries and the patches in `experiments/` use names that have since change
 - [A router's death as one piece of news](accusations.md)
 - [Asking the control thread of a silent neighbour](echoes.md)
 - [A worker that is back from a stall answers at once](overdue-answers.md)
+- [The outages of 0.11.0, beside three others](last-outages.md)
 - [One stage of failure detection, or two](failure-detection.md)
 - [What a false alarm costs](false-alarms.md)
 - [Two false alarms, 1.4 to 1.8 s apart, can strand a packet](bug-two-false-alarms-strand-a-packet.md)

@@ -46,7 +46,7 @@ For the first row the simulator was made harsher by hand. Drawn networks of twel
 | Change of cost, worst in ms | 9, 3, 7 | 18, 24, 2 |
 | The routers' cores | 18.0, 17.6, 17.4 | 18.1, 17.4, 17.4 |
 
-We had feared more reports, and so more CPU. None shows. Three runs are too few to say that storms are gone.
+We had feared more reports, and so more CPU. None shows. Storms are not gone: [later runs](last-outages.md) had up to 54 false alarms.
 In four more pairs the hypervisor took 38 to 65% of the CPU in its worst second. Both builds then raised 150 to 490 false alarms, and each broke a promise in three runs.
 
 ## What failed
